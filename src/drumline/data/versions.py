@@ -83,6 +83,11 @@ class Version(IntEnum):
         return self >= Version.V0_6
 
     @property
+    def weighs_repeated_texts(self) -> bool:
+        """Whether one long text that a step repeats counts for each row. Earlier, it counted once."""
+        return self >= Version.V0_6
+
+    @property
     def reads_by_task(self) -> bool:
         """Whether a partition of large stored rows is all that one task made. Earlier, it was a block."""
         return self >= Version.V0_6

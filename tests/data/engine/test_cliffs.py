@@ -9,6 +9,8 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.logical import expressions
+from drumline.data.logical.digests import Digester
+from drumline.data.logical.optimizer import optimize
 from drumline.data.operators import hot_keys, joins
 from drumline.data.planner import aggregates, planner
 from drumline.data.planner import joins as join_planning
@@ -299,3 +301,33 @@ def test_a_version_that_the_program_still_names_stays():
 def test_an_absurd_number_of_blocks_is_refused_at_once(build):
     with pytest.raises(dl.PlanError, match="can be at most"):
         build()
+
+
+@pytest.mark.parametrize("by_explode", [True, False])
+def test_one_long_text_in_many_rows_is_stored_in_small_blocks(by_explode):
+    text = "w" * 50_000
+    if by_explode:
+        rows = dl.from_polars(pl.DataFrame({"id": [list(range(2000))], "text": text})).explode("id")
+    else:
+        rows = dl.range(2000).with_columns(text=pl.lit(text))
+    stored = rows.materialize()
+    assert max(ref.part.size for ref in stored.plan.result.stored.refs) <= 16 * 2**20
+    assert stored.filter(c("text") == text).select("id").collect()["id"].to_list() == list(range(2000))
+
+
+def test_the_optimiser_does_not_check_an_unchanged_chain_again(monkeypatch):
+    rows, checked = dl.range(9), []
+    for index in range(30):
+        rows = rows.with_columns((c("id") > index).alias(f"over {index}"))
+    monkeypatch.setattr(type(rows.plan), "check", lambda *_: checked.append(1))
+    assert optimize(rows.plan, None, Version.V0_6).schema == rows.schema
+    assert len(checked) <= 1
+
+
+def test_a_literals_bytes_have_the_digest_that_they_had_one_by_one():
+    class OneByOne(Digester):
+        def form(self, value):
+            return super().form(value)
+
+    values = [c("id").is_in(list(range(999))), [1, 255], [1, 256], [-1], [True, 1], []]
+    assert Digester().digest(values) == OneByOne().digest(values)

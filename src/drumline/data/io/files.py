@@ -5,7 +5,7 @@ from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain, groupby, islice
 from typing import Any, Protocol, Self
 
@@ -345,7 +345,7 @@ class FileSource:
             is_empty = False
             yield frame
         if is_empty:
-            yield pl.DataFrame(schema={name: self.schema[name] for name in names})
+            yield _no_rows(tuple((name, self.schema[name]) for name in names)).clone()
 
     def pieces_to_fetch(
         self, splits: Sequence[Split], predicate: pl.Expr | None, options: ScanOptions
@@ -441,6 +441,12 @@ def _spread(files: list[File], count: int) -> Iterator[File]:
     picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
     yield from (files[index] for index in sorted(picks))
     yield from (file for index, file in enumerate(files) if index not in picks)
+
+
+@lru_cache(maxsize=4)
+def _no_rows(columns: tuple[tuple[str, pl.DataType], ...]) -> pl.DataFrame:
+    """Most splits of a file with one large row group are empty, and building each column is slow."""
+    return pl.DataFrame(schema=dict(columns))
 
 
 def _coalesce(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

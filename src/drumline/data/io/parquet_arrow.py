@@ -38,14 +38,14 @@ def decode(
     for frame in _frames(footer, stream, group, columns, step, buffer_bytes, "us"):
         while twice and fine.height < frame.height:  # Arrow cuts a batch short if its text passes 2 GB.
             fine = pl.concat([fine, next(fine_frames)]) if fine.height else next(fine_frames)
-        yield pl.DataFrame(
-            {
-                name: _int96(footer, frame[name], fine[name].head(frame.height))
-                if name in twice
-                else as_type(frame[name], footer.schema[name])
-                for name in columns
-            }
-        )
+        changed = [
+            _int96(footer, frame[name], fine[name].head(frame.height)).alias(name)
+            if name in twice
+            else as_type(frame[name], footer.schema[name]).alias(name)
+            for name, dtype in zip(columns, frame.dtypes, strict=True)
+            if name in twice or dtype != footer.schema[name] or dtype.is_nested()
+        ]
+        yield pl.DataFrame({each.name: each for each in (*frame, *changed)}) if changed else frame
         fine, rows = fine.slice(frame.height), rows + frame.height
     if rows != (expected := footer.metadata.row_group(group).num_rows):
         raise ValueError(f"a row group has {rows:,} rows, where the footer says {expected:,}")
@@ -132,6 +132,9 @@ def _held_bytes(chunk: Any, buffer_bytes: int) -> int:
 
 def _side_by_side(sources: list[Iterator[Any]]) -> Iterator[Any]:
     """Tables of all their columns, which end wherever a batch of any source does."""
+    if len(sources) == 1:
+        yield from (pa.Table.from_batches([batch]) for batch in sources[0])
+        return
     held: list[Any] = [None] * len(sources)
     while True:
         held = [batch or next(source, None) for batch, source in zip(held, sources, strict=True)]

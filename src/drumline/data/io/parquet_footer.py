@@ -42,6 +42,10 @@ class Columns:
         self.keys: dict[str, pl.Series] = {}  # The constant columns that only the footer holds.
         self.with_keys = self.schema
         self.paths: list[str] = [leaf.path for leaf in leaves]
+        self._leaves_under: dict[str, list[int]] = {}  # By each start of a path, since a name may have dots.
+        for at, path in enumerate(self.paths):
+            for start in accumulate(path.split("."), "{}.{}".format):
+                self._leaves_under.setdefault(start, []).append(at)
         int96 = [f"{leaf.path}." for leaf in leaves if leaf.physical_type == "INT96"]
         self.int96 = {name for path in int96 for name in self.schema if path.startswith(f"{name}.")}
         self.midnights = {  # The stored form of 24:00:00, by the position of each time of day.
@@ -61,8 +65,7 @@ class Columns:
 
     def leaves(self, names: Iterable[str]) -> list[int]:
         """The positions, within a row group, of the chunks that hold these columns."""
-        prefixes = tuple(f"{name}." for name in names)
-        return [at for at, path in enumerate(self.paths) if f"{path}.".startswith(prefixes)]
+        return sorted({at for name in names for at in self._leaves_under.get(name, ())})
 
 
 @lru_cache(maxsize=_SCHEMAS_KEPT)

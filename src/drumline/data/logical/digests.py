@@ -44,6 +44,7 @@ _PICKLE_START = b"\x80\x05"
 _PYTHON_VERSION_BYTES = 3  # Polars writes these just before a function's pickle.
 _CODE = types.FunctionType, type, functools.partial, functools._lru_cache_wrapper
 _METHODS = *_CODE, property, staticmethod, classmethod, functools.cached_property
+_HEX = list(map(hex, range(256)))
 _CONSTANTS = int, float, str, bytes, tuple, frozenset, pl.Expr, types.NoneType
 
 
@@ -90,6 +91,9 @@ class Digester:
 
     def _compound(self, value: Any) -> str:
         kind = type(value)
+        if kind is list and type(self).form is Digester.form and (data := _listed_bytes(value)):
+            text = ",".join(map(_HEX.__getitem__, data))  # As `combine` writes it, without a call for each.
+            return xxhash.xxh3_128_hexdigest(f"sequence({text})".encode())
         if kind in (list, tuple, Syntax):
             return self.combine("sequence", value)
         if kind in (dict, types.MappingProxyType):
@@ -316,11 +320,19 @@ def _class_content(kind: type) -> Iterator[tuple[str, Any]]:
         yield "fields", [(name, None if made is dataclasses.MISSING else made) for name, made in factories]
 
 
+def _listed_bytes(items: list[Any]) -> bytes:
+    """Polars lists a literal's millions of bytes as numbers. Any other list gives no bytes."""
+    try:
+        return bytes(items) if set(map(type, items)) == {int} else b""
+    except ValueError:
+        return b""
+
+
 def _with_functions(node: dict[str, Any]) -> dict[str, Any]:
     """Puts each function in an expression's tree in place of its pickle, which Polars lists by byte."""
     for key, value in node.items():
-        if isinstance(value, list) and value and all(type(item) is int and 0 <= item < 256 for item in value):
-            head, found, rest = bytes(value).partition(_PICKLE_START)
+        if isinstance(value, list) and (data := _listed_bytes(value)):
+            head, found, rest = data.partition(_PICKLE_START)
             if found and head.endswith(bytes(sys.version_info[1:3])):
                 node[key] = head[:-_PYTHON_VERSION_BYTES], pickle.loads(found + rest)
     return node

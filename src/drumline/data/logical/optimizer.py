@@ -297,8 +297,11 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
             else rebuilt[child]
             for child, need in zip(node.inputs, needs, strict=True)
         )
-        same = not changes and inputs == node.inputs
-        rebuilt[node] = _project(node if same else replace(node, inputs=inputs, **changes), wants[node])
+        if isinstance(node, nodes.ComputedColumns) and changes.get("expressions") is node.expressions:
+            made: Plan = node.with_inputs(*inputs)  # In a long chain, checking each again takes seconds.
+        else:
+            made = replace(node, inputs=inputs, **changes) if changes or inputs != node.inputs else node
+        rebuilt[node] = _project(made, wants[node])
     return rebuilt[plan]
 
 

@@ -11,7 +11,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from drumline.data.operators import codec
-from drumline.data.operators.batching import flat_map, handed_over
+from drumline.data.operators.batching import flat_map, handed_over, transform
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble
 from drumline.data.operators.steps import Fused, Operation, collect
@@ -32,7 +32,8 @@ class Expand:
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         parts = flat_map(lambda frame: handed_over(self._parts(frame, context.version)), frames)
-        return Fused((self.operation,))(context, parts)
+        results = Fused((self.operation,))(context, parts)
+        return transform(_with_true_size, results) if context.version.weighs_repeated_texts else results
 
     def _parts(self, frame: pl.DataFrame, version: Version) -> list[pl.DataFrame]:
         with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.
@@ -55,6 +56,15 @@ class Expand:
                 cuts += [start + row for row in _crossings(totals, total)]
                 total = totals[-1]
         return [frame[start:stop] for start, stop in pairwise(sorted({0, *cuts, frame.height}))]
+
+
+def _with_true_size(frame: pl.DataFrame) -> pl.DataFrame:
+    """Polars counts a constant column as one value, so later steps would store all its copies at once."""
+    columns = (at for at, dtype in enumerate(frame.dtypes) if isinstance(dtype, pl.String | pl.Binary))
+    counted, texts = frame.estimated_size(), list(map(frame.to_series, columns))
+    if sum(each.estimated_size() for each in texts) <= counted + sizes.FRAME_BYTES:
+        return frame
+    return pl.DataFrame({each.name: each for each in frame})
 
 
 def _crossings(totals: NDArray[Any], before: float) -> list[int]:
