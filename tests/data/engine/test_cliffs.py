@@ -331,3 +331,14 @@ def test_a_literals_bytes_have_the_digest_that_they_had_one_by_one():
 
     values = [c("id").is_in(list(range(999))), [1, 255], [1, 256], [-1], [True, 1], []]
     assert Digester().digest(values) == OneByOne().digest(values)
+
+
+def test_a_step_on_wide_rows_has_polars_schema_and_errors():
+    frame = pl.DataFrame({f"c{index}": [index] for index in range(50)})
+    steps = {"new": c("c9") / 2, "c3": c("c40").cast(pl.String), "c9": c("c9") > 1, "a": pl.lit(1)}
+    found = dl.from_polars(frame).with_columns(**steps)
+    assert list(found.schema.items()) == list(frame.with_columns(**steps).schema.items())
+    assert_frame_equal(found.collect(), frame.with_columns(**steps))
+    for bad in (c("absent"), c("c1").reverse()):
+        with pytest.raises(dl.PlanError):
+            dl.from_polars(frame).with_columns(bad)

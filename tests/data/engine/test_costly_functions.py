@@ -1,5 +1,7 @@
 """A function's batches, and how many tasks share its rows."""
 
+import contextlib
+import os
 import time
 import uuid
 
@@ -68,3 +70,17 @@ def test_a_bad_count_is_refused(name, value):
 def test_batches_may_not_cut_whole_keys():
     with pytest.raises(dl.PlanError, match="keeps whole"):
         dl.range(9).repartition(by="id").map_batches(noted, batch_size=2)
+
+
+@pytest.mark.parametrize("most", [1, 2])
+def test_a_turn_passes_on_when_its_executor_dies(most, tmp_path):
+    def dies_once(rows):
+        with contextlib.suppress(FileExistsError):
+            if 3 in rows["id"]:
+                os.mkdir(tmp_path / "died")
+                os._exit(1)
+        return rows
+
+    found = dl.range(8, 8).map_batches(dies_once, concurrency=most).collect()
+    assert found["id"].to_list() == list(range(8))
+    assert (tmp_path / "died").exists()

@@ -6,8 +6,9 @@ names, and every expression outside `Aggregate.aggregates` is row-wise and keeps
 """
 
 import copy
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from operator import is_not
 from typing import Any, Literal, Self, dataclass_transform
@@ -18,6 +19,7 @@ from drumline.data.io.source import Source
 from drumline.data.logical.expressions import (
     check_aggregates,
     check_row_wise,
+    column_names,
     depends_on_types,
     has_function,
     plan_errors,
@@ -28,6 +30,7 @@ from drumline.errors import PlanError
 
 JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]
 Keep = Literal["first", "last", "any", "none"]
+_WIDE = 32  # Columns.
 
 
 @dataclass_transform(eq_default=False, frozen_default=True, field_specifiers=(field,))
@@ -175,6 +178,18 @@ class Select(ComputedColumns):
 
 class WithColumns(ComputedColumns):
     operator = "with_columns"
+
+    def output_schema(self, *schemas: pl.Schema) -> pl.Schema | None:
+        """Polars sees only the columns that are read, or adding columns in a loop would be quadratic."""
+        given = schemas[0]
+        if len(given) > _WIDE and (names := column_names(self.expressions)) and names <= given.keys():
+            with suppress(PlanError):  # The error for the whole schema lists the right columns.
+                made = super().output_schema(pl.Schema({name: given[name] for name in sorted(names)}))
+                output = pl.Schema()
+                for name, dtype in (*given.items(), *(made or {}).items()):
+                    OrderedDict.__setitem__(output, name, dtype)  # `Schema` would check each type again.
+                return output
+        return super().output_schema(*schemas)
 
 
 class Reshape(ByRow):
