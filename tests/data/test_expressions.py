@@ -73,7 +73,7 @@ ROW_WISE = [
 ]
 
 NEEDS_OTHER_ROWS = [
-    (pl.int_range(pl.len()), "with_row_index"),
+    (pl.int_range(0, pl.len(), 2), "with_row_index"),
     (n.interpolate(), "repartition"),
     (n.ewm_mean(alpha=0.5).over("s"), "ewm_mean.*repartition"),
     (n.reverse().cum_sum().over("s"), "reverse.*repartition"),
@@ -85,8 +85,8 @@ NEEDS_OTHER_ROWS = [
     (n.implode().over("s"), "group_by"),
     (n.over("s", mapping_strategy="join"), "group_by"),
     ((n - n.mean().over("n")).sum().over("s").shift().over("s"), "with_columns first"),
-    (n.is_duplicated(), "repartition"),
-    (n.is_first_distinct(), "repartition"),
+    (n.peak_max(), "repartition"),
+    (n.reverse().is_first_distinct(), "repartition"),
     (n.reverse(), "repartition"),
     (n.rle_id(), "repartition"),
     (n.cumulative_eval(pl.element().max()), "repartition"),
