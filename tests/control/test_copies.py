@@ -12,7 +12,8 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotRecordedError
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.node_messages import DropCopies, UnnotedCopies
-from drumline.protocol.types import Artifact, NodeInfo
+from drumline.protocol.status_messages import GetEvents
+from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 from tests.control.test_runs import start
@@ -392,3 +393,36 @@ def test_old_records_that_lack_only_the_confirmation_do_not_go_back():
     bench.register("n2"), bench.register("n3")
     bench.wait(4)
     assert saved_step(bench) == 2
+
+
+def saves(bench):
+    return [event.text for event in bench.send(GetEvents()).result() if event.kind == "checkpoint saved"]
+
+
+@pytest.mark.parametrize("is_asked_for", [False, True])
+def test_a_new_leader_calls_a_commit_saved_only_once_it_knows_two_holders(is_asked_for):
+    bench = with_an_unconfirmed_commit()
+    bench.catch_up("n0")
+    bench.nodes["n2"].is_slow = bench.nodes["n3"].is_slow = True
+    bench.restart_controller(reporting=["n0", "n2", "n3"])
+    bench.send(messages.Attach(Caller("j1", 0), True), next(bench.numbers))
+    bench.wait(11)
+    if is_asked_for:
+        assert saved_step(bench) == 2, "an earlier leader may have confirmed it"
+    shown = bench.status().gangs[0]
+    assert (saves(bench), shown.saved_step, shown.saving_step) == (["step 1, on n2, n3"], 1, 2)
+    bench.nodes["n1"].is_slow = False
+    bench.register("n1")
+    assert (saves(bench)[1:], bench.status().gangs[0].saved_step) == (["step 2, on n0, n1"], 2)
+
+
+def test_a_commit_that_is_given_out_with_one_holder_is_called_saved_once_it_has_two():
+    bench = Bench(nodes=2)
+    program, run = start(bench, workers=1)
+    bench.nodes["n1"].is_slow = True
+    program.commit(run, 1, final=True)
+    bench.kill("n1")
+    assert saved_step(bench) == 1 and not saves(bench)
+    bench.nodes["n1"].is_slow = False
+    bench.register("n1")
+    assert saves(bench) == ["step 1, on n0, n1"]

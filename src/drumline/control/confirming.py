@@ -21,10 +21,11 @@ NOTES_WAIT_S = 10.0  # A holder that has been lost is known to be by then.
 
 
 class Confirming:
-    """Nobody is given a checkpoint, or told that it is saved, until the records say that it is confirmed.
+    """A commit is confirmed, and called saved, only once enough live holders have noted it.
 
-    So any leader knows whether it may go back. It does so only when a request needs that checkpoint, since a
-    holder may return before then.
+    Nobody is given one until the records say that it is confirmed, or that it stands even so. So any leader
+    knows whether it may go back. It does so only when a request needs that checkpoint, since a holder may
+    return before then.
     """
 
     def __init__(
@@ -42,7 +43,7 @@ class Confirming:
         self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False  # It may raise `NotYet`.
 
     def confirm(self, artifact: Artifact) -> bool:
-        """Returns False if it has been withdrawn."""
+        """Only `Copies` calls it, when it knows the holders. Returns False if it has been withdrawn."""
         if not (gang := self._runs.all.get(artifact.owner)):
             return True
         record = gang.record
@@ -51,18 +52,20 @@ class Confirming:
         if artifact == record.confirmed:
             return True
         record.is_unconfirmed = artifact != record.saved  # A later commit may be on its way to the disk.
-        record.confirmed = artifact if record.is_unconfirmed else None
+        record.confirmed, record.stands = artifact if record.is_unconfirmed else None, False
         self._outbox.save(record)
         self._outbox.when_durable(self._tell_nodes)
         holders = ", ".join(self._copies.nodes_of(artifact))
-        self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {holders or 'its nodes'}")
+        self._events.add(CHECKPOINT_SAVED, record.id, f"step {artifact.step}, on {holders}")
         return True
 
     def node_reported(self, copies: list[messages.HeldCopy]) -> None:
         """These records may be old, so an earlier leader may have confirmed any commit that a node noted."""
         for artifact in (copy.artifact for copy in copies if copy.revision is not None):
             if self._copies.recorded(artifact.owner) == artifact and not self._copies.is_new(artifact.run):
-                self.confirm(self._copies.recorded(artifact.run) or artifact)
+                gang = self._runs.all.get(artifact.run)
+                if gang and (whole := self._copies.recorded(artifact.run)):
+                    self._let_stand(gang.record, whole)
 
     def prepare_for(self, request: object, is_current: bool) -> None:
         """Confirm or withdraw each commit that the answer could name. Raises `NotYet` if it is too soon."""
@@ -82,7 +85,7 @@ class Confirming:
     def _settle_without_waiting(self, is_current: bool) -> None:
         """For a request that waits for the backup, which gets only what is confirmed."""
         for gang in self._runs.all.values():
-            if gang.record.is_unconfirmed and gang.record.name is not None:
+            if gang.record.may_be_withdrawn and gang.record.name is not None:
                 with contextlib.suppress(NotYet):
                     self._settle(gang, is_current)
 
@@ -95,20 +98,32 @@ class Confirming:
         if copies.holders(saved):
             if copies.are_enough(self._membership.live) and copies.age_s(record.id) < NOTES_WAIT_S:
                 raise NotYet
-            self.confirm(saved)
+            self._let_stand(record, saved)
+        elif record.stands:
+            return
         elif before and before.owner != record.id and copies.recorded(before.owner) != before:
-            self.confirm(saved)  # The checkpoint that the run resumed has been deleted since.
+            self._let_stand(record, saved)  # The checkpoint that the run resumed has been deleted since.
         elif not copies.is_new(record.id) and self.is_in_backup(record):
-            self.confirm(saved)  # These records are old, and lack the confirmation.
+            self._let_stand(record, saved)  # These records are old, and lack the confirmation.
         elif is_current or copies.is_new(record.id):
             self._withdraw(gang, saved)
         else:  # Newer records may have confirmed it.
             raise NotYet
 
+    def _let_stand(self, record: RunRecord, artifact: Artifact) -> None:
+        """It is never given up from now on. That does not make it saved, and prunes nothing."""
+        if record.may_be_withdrawn and artifact != record.confirmed:
+            if artifact == record.saved:
+                record.stands = True
+            else:  # A later commit is on its way to the disk.
+                record.confirmed = artifact
+            self._outbox.save(record)
+            self._outbox.when_durable(self._tell_nodes)
+
     def _withdraw(self, gang: GangRun, lost: Artifact) -> None:
         record, before = gang.record, gang.record.confirmed
         reason = f"the checkpoint of step {lost.step} was lost with its nodes before it was confirmed"
-        record.saved, record.confirmed, record.is_unconfirmed = before, None, False
+        record.settle_on(before)
         record.withdrawn.append(lost.generation)
         if lost.final:
             self._runs.unfinish(gang, reason)

@@ -253,7 +253,7 @@ class Runs:
         )
         owner.withdrawn += range(older.generation, owner.saved.generation + 1)
         for record in (gang.record for gang in self.sharing(owner.id)):
-            record.saved = older
+            record.settle_on(older)
             if record.state == "finished":
                 record.state, record.error = "failed", reason
             self._outbox.save(record)
@@ -366,8 +366,8 @@ class Runs:
                 self._forget(gang)
 
     def _lose_checkpoint(self, gang: GangRun) -> None:
-        gang.record.saved, gang.record.deleted = None, True
-        gang.record.is_unconfirmed, gang.record.confirmed = False, None
+        gang.record.settle_on(None)
+        gang.record.deleted = True
         self._outbox.save(gang.record)
         if gang.record.job not in self._jobs.all:
             self._forget(gang)
@@ -390,8 +390,8 @@ class Runs:
             )
         self._archive.store_run(record.id, has_ended=False)
         self._archive.store_summaries(record.id, request.summaries)
-        if not record.is_unconfirmed:
-            record.is_unconfirmed, record.confirmed = True, record.saved
+        if not record.may_be_withdrawn:
+            record.is_unconfirmed, record.confirmed, record.stands = True, record.saved, False
         record.saved = artifact
         self._rank(record)
         if artifact.final:  # One write both saves the result and ends the run.

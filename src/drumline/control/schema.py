@@ -154,10 +154,18 @@ class RunRecord(Record):
     ended_by: Literal["loss", "yield", "retry"] = "loss"
     # Its checkpoint is deleted when its job is forgotten: it has no name, and no other job has asked for it.
     goes_with_job: bool = False
-    is_unconfirmed: bool = False  # Nobody has been given `saved`, or told that it is saved.
+    is_unconfirmed: bool = False  # Two machines are not yet known to have noted `saved`.
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
     withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.
     memory: int = 0  # For each member. It uses only nodes on which `slots_per_worker` have that much.
+    stands: bool = False  # `saved` is unconfirmed, but someone may have it, so it is never withdrawn.
+
+    @property
+    def may_be_withdrawn(self) -> bool:
+        return self.is_unconfirmed and not self.stands
+
+    def settle_on(self, saved: Artifact | None) -> None:
+        self.saved, self.confirmed, self.is_unconfirmed, self.stands = saved, None, False, False
 
     @property
     def need(self) -> Need:

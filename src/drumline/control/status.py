@@ -185,13 +185,15 @@ class StatusBoard:
         else:
             state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
         artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
-        saving = artifact if record.is_unconfirmed and artifact != record.confirmed else None
+        # What stands when a job ends is its result, which is shown with the holders that it has.
+        is_saving = record.is_unconfirmed if record.job in self._jobs.running else record.may_be_withdrawn
+        saving = artifact if is_saving and artifact != record.confirmed else None
         if saving or (artifact and artifact.generation in record.withdrawn):
             artifact = record.confirmed if record.is_unconfirmed else record.saved
         holders = self._copies.nodes_of(artifact) if artifact else []
         if saving and artifact and artifact.owner == record.id:
             holders = self._copies.earlier_holders(record.id)
-        if record.is_unconfirmed and state == "finished":
+        if record.may_be_withdrawn and state == "finished":
             state = "running"
         is_moving = state == "running" and is_fresh and not progress.stall
         is_moving = is_moving and not self._silence_s(self._jobs.all[record.job])

@@ -383,7 +383,7 @@ class Backups:
             self._state.events.add("backup has more", cluster.id, f"{copy.folder} {STRAY}")
 
     def _is_due(self, record: RunRecord, contents: Contents) -> bool:
-        if record.is_unconfirmed or contents.is_copied(record) or not self.failures.may_try(record.id):
+        if record.may_be_withdrawn or contents.is_copied(record) or not self.failures.may_try(record.id):
             return False
         waited_s = self._outbox.now - self._copied_at.get(record.id, -COPY_INTERVAL_S)
         return waited_s >= COPY_INTERVAL_S or not contents.can_stand_in(record)
