@@ -207,3 +207,42 @@ def test_a_verdict_of_an_earlier_release_that_rests_on_no_commit_is_only_a_doubt
     if "term" in proof:
         bench.send(messages.ConfirmRecords()).result()
         assert step(bench) == 1
+
+
+def confirm(bench):
+    answer = bench.send(messages.ConfirmRecords())
+    bench.wait(10)
+    return answer.result()
+
+
+def test_an_operator_lifts_a_verdict_that_rests_on_one_witness():
+    bench = Bench()
+    train(bench, 10)
+    bench.kill("n3")
+    bench.nodes["n3"].witness = Witness("n3", 92_000)
+    bench.register("n3")
+    bench.restart_controller()
+    assert "confirm-records" in bench.machine.stale
+    assert confirm(bench) and bench.machine.is_spent
+    bench.restart_controller()
+    assert step(bench) == 10 and all(node.peer for node in bench.nodes.values())
+    train(bench, 20)
+    bench.restart_controller()
+    assert step(bench) == 20
+
+
+@pytest.mark.parametrize("second", ["holder", "witness"])
+def test_no_operator_lifts_a_verdict_that_a_second_node_bears_out(second):
+    bench = Bench(nodes=5)
+    disk = snapshot(bench)
+    train(bench, 10)
+    witnesses = [id for id, node in bench.nodes.items() if not node.copies]
+    roll_back(bench, disk, witnesses[:1])
+    bench.restart_controller(reporting=[])
+    early = bench.send(messages.ConfirmRecords())
+    bench.register("n0" if second == "holder" else witnesses[1])
+    bench.wait(10)
+    bench.restart_controller(reporting=[])
+    for ask in early.result, lambda: confirm(bench):
+        with pytest.raises(ClusterUnavailableError, match="disk is old"):
+            ask()

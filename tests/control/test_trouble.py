@@ -4,6 +4,7 @@ import pytest
 
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain
+from drumline.protocol.move_messages import CouldSpread
 from tests.control.harness import Bench
 
 
@@ -64,3 +65,22 @@ def test_a_drain_waits_for_a_busy_program_that_a_new_leader_has_not_heard_from()
     bench.send(Drain(other, "asked")).result()
     bench.wait(200)
     assert "word from job" in str(bench.send(Drain(other, "asked")).result())
+
+
+def test_a_gang_that_needs_a_crashing_node_gets_it_after_the_leader_has_forgotten_its_trouble():
+    bench = Bench(nodes=2)
+    first = bench.program()
+    first.admit(run := first.open_run(4)).result()
+    waiting = admit_past(bench.program(), 4, ["n0"])
+    bench.wait(310)
+    first.call(messages.FailRun(first.caller, run.id, "it is over"))
+    assert len(waiting.result().leases) == 4
+
+
+def test_a_gang_may_spread_to_a_crashing_node_of_which_this_leader_has_not_heard():
+    bench = Bench(nodes=3, slots=1)
+    run = (program := bench.program()).open_run(3)
+    bench.kill("n2")
+    program.call(messages.AdmitGang(program.caller, run.id, -1, None, sizes=(2, 3)))
+    bench.register("n2")
+    assert program.call(CouldSpread(messages.AdmitGang(program.caller, run.id, 0, None, crashing=["n0"])))

@@ -5,6 +5,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from drumline.node.folder import Allegiance, read_allegiance
 from drumline.protocol.control_messages import Heartbeat, NotLeaderError
 from drumline.protocol.node_messages import Assign, HoldArtifact, PruneArtifacts, StartWorker
 from drumline.protocol.types import Caller
@@ -147,3 +148,16 @@ async def test_a_damaged_record_does_not_keep_a_node_out(rig):
     (node.dir / "node.json").write_bytes(b"\xff\x00{")
     await node.restart()
     assert node.registrations[-1].cluster == rig.cluster
+
+
+@with_rig
+async def test_no_flipped_bit_changes_what_a_nodes_record_says(rig):
+    node = await rig.start()
+    await until(lambda: '"witness":{' in (node.dir / "node.json").read_text())
+    node.kill()
+    sound = (node.dir / "node.json").read_bytes()
+    said, path = read_allegiance(node.dir / "node.json"), rig.folder / "node.json"
+    assert said.cluster == rig.cluster
+    for bit in range(8 * len(sound)):
+        path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        assert read_allegiance(path) in (said, Allegiance(1))

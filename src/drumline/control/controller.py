@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from functools import partial
 
-from drumline.control import effects, resuming, schema, staleness
+from drumline.control import blame, effects, resuming, schema, staleness
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.service import BackupService
 from drumline.control.draining import Draining
@@ -79,6 +79,8 @@ class Controller:
         self._backup_service = BackupService(state, self.backups, self._vouching, self._awaited)
         self.board.is_in_backup = self.backups.holds
         self._program_handlers |= self._backup_service.handlers
+        self._faults = blame.Faults(stored)
+        self._lifted: str | None = None  # A verdict. It holds for this term, which has ignored much.
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
@@ -94,12 +96,22 @@ class Controller:
 
     @property
     def stale(self) -> str | None:
-        return self._cluster.stale
+        return self._cluster.stale or self._lifted
 
     @property
     def is_settled(self) -> bool:
         """Whether everything that it has decided is durable."""
         return self._outbox.is_idle
+
+    @property
+    def is_spent(self) -> bool:
+        """Whether a new term must begin."""
+        return bool(self._lifted) and self.is_settled
+
+    def last_words(self, error: Exception) -> dict[str, bytes | None]:
+        """What to write once `handle` has raised this. Nothing, if it was at work for nobody."""
+        record = blame.record_of(error, self._state.term)
+        return dict([schema.dump(record)]) if record else {}
 
     def handle(self, event: Input) -> list[Effect]:
         match event:
@@ -109,6 +121,9 @@ class Controller:
                 self._receive(event)
             case effects.Written(revision):
                 self._outbox.written(revision)
+            case effects.TimePassed(elapsed_s) if self.stale:
+                self._outbox.now += min(elapsed_s, MAX_TICK_S)
+                self._retry_waiting()
             case _ if self.stale:
                 pass
             case effects.Answered(peer, NoteCommit() | CopyArtifact() as order, succeeded):
@@ -142,13 +157,17 @@ class Controller:
         return None
 
     def _receive(self, event: Received) -> None:
+        with blame.Blame.of(event.request):
+            self._route(event)
+
+    def _route(self, event: Received) -> None:
         call, request = event.call, event.request
         try:
+            self._faults.check(request, self._outbox.now)
             if isinstance(request, messages.FindLeader):
                 self._outbox.reply(call, self._leader())
-            elif self.stale:  # Nodes go on trying, and leave their workers and copies alone.
-                is_program = type(request) in self._program_handlers
-                raise (ClusterUnavailableError if is_program else NotLeaderError)(self.stale)
+            elif self.stale:
+                self._answer_condemned(call, request)
             elif isinstance(request, Register):
                 self._nodes.register(call, request)
             elif handler := self._program_handlers.get(type(request)):
@@ -172,6 +191,20 @@ class Controller:
             if call.id and not self.stale:  # A job that is unknown here may be known to a successor.
                 self._outbox.confirm_term()
             self._outbox.refuse(call, error)
+
+    def _answer_condemned(self, call: RequestId, request: object) -> None:
+        """Nodes go on trying, and leave their workers and copies alone."""
+        if self._lifted:
+            raise NotLeaderError("the controller is beginning a new term")
+        if isinstance(request, Register):
+            staleness.bear_out(request, self._state)
+        elif isinstance(request, messages.ConfirmRecords) and staleness.lone_witness(self._state):
+            if not self._membership.has_waited_for_reports:
+                raise NotYet
+            self._lifted = staleness.lift_verdict(self._state)
+            return self._confirm_records(call, request)
+        is_program = type(request) in self._program_handlers
+        raise (ClusterUnavailableError if is_program else NotLeaderError)(self.stale)
 
     def _check_ready(self, request: object) -> None:
         if self._rebuilt_at is None:
@@ -271,10 +304,18 @@ class Controller:
         self._preemption.review()
         self._nodes.spread_attempts()
 
+    def _fail_culprits(self) -> None:
+        for fault in self._faults.records:
+            self._state.events.add("controller failed", fault.job or self._cluster.id, fault.text)
+            if job := self._state.jobs.running.get(fault.job or ""):
+                self._state.jobs.end(job, "failed", fault.text)
+            self._outbox.delete(schema.FaultRecord, fault.id)
+
     def _advance(self) -> None:
         """Do whatever the last input has made possible."""
         if self._rebuilt_at is None and not self._membership.expected and self._outbox.is_idle:
             self._rebuilt_at = self._outbox.now
+            self._fail_culprits()
             self._state.runs.finish_rebuilding()
             self._retry_waiting()
         if self._rebuilt_at is None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from drumline.control.blame import Blame
 from drumline.control.copies import Copies
 from drumline.control.effects import Reply, RequestId
 from drumline.control.history import EventLog
@@ -143,7 +144,8 @@ class Generations:
 
     def start_ready(self, runs: dict[str, GangRun]) -> None:
         while ready := self._queue.next_ready():
-            self._start(runs[ready[0].run], *ready)
+            with Blame(ready[0].request.caller.job):
+                self._start(runs[ready[0].run], *ready)
 
     def refuse_overdue(self) -> None:
         for ticket, reason in self._queue.overdue():

@@ -168,16 +168,9 @@ class NodeService:
 
     def _condemn(self, report: Register, proof: str) -> NoReturn:
         # If this leader has merely been replaced, the write below fails and the refusal is never sent.
-        self._cluster.stale = (
-            f"the controller's disk is old or was emptied: node {report.node.id} knows more, as {proof}. "
-            "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back "
-            "(with three controllers, each one's), "
-            "or take models out of the nodes' folders with `drumline checkpoints salvage`, and start a new "
-            "cluster in another folder"
-        )
-        self._outbox.save(self._cluster)
+        verdict = staleness.condemn(report.node.id, proof, self._state)
         self._retry_waiting()
-        raise NotLeaderError(self._cluster.stale)
+        raise NotLeaderError(verdict)
 
     def _accept_report(self, member: MemberNode, report: Register, is_continuing: bool) -> None:
         """The node now knows its incarnation. Learn its leases and copies, and start giving it orders."""

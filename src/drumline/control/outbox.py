@@ -5,11 +5,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-import msgspec
-
 from drumline.control.effects import Effect, Notify, Refuse, Reply, RequestId, Write
 from drumline.control.records.interface import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
-from drumline.control.schema import FORMAT_VERSION, ClusterRecord, Record
+from drumline.control.schema import ClusterRecord, Record, dump
 from drumline.errors import Error
 from drumline.rpc.frames import Request
 
@@ -40,7 +38,7 @@ class Outbox:
         return not self._batches
 
     def save(self, record: Record) -> None:
-        self.store(f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record)))
+        self.store(*dump(record))
 
     def delete(self, kind: type[Record], id: str) -> None:
         self.store(f"{kind.folder}/{id}", None)

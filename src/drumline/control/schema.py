@@ -102,6 +102,15 @@ class JobRecord(Record):
         return None if self.incarnation is None else self.attempt_nodes[-1]
 
 
+class FaultRecord(Record):
+    """An exception that ended a term. The next leader acts on it, and deletes it."""
+
+    folder = "fault"
+    text: str
+    job: str | None
+    request: str | None  # A digest.
+
+
 class KeyRecord(Record):
     """Its id is a digest of a job's key."""
 
@@ -284,6 +293,11 @@ def number_of(id: str) -> int:
 
 def is_run_id(owner: str) -> bool:
     return owner.startswith("r") and owner[1:].isdecimal()
+
+
+def dump(record: Record) -> tuple[str, bytes]:
+    """Its key and its value."""
+    return f"{record.folder}/{record.id}", msgspec.msgpack.encode((FORMAT_VERSION, record))
 
 
 def load(stored: Mapping[str, bytes], kind: type[R]) -> list[R]:

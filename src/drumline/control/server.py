@@ -72,7 +72,7 @@ class ControllerServer:
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
         self._unfed: deque[Input] = deque()
-        self._writes: asyncio.Queue[Write] = asyncio.Queue()
+        self._writes: asyncio.Queue[Write | None] = asyncio.Queue()  # None ends the term.
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.on_backup: Callable[[], None] = lambda: None  # When it begins to lead a cluster that has one.
         self.routes = Routes()
@@ -83,7 +83,7 @@ class ControllerServer:
                 self.routes.add_deferred(kind, self._receive)
 
     async def run(self) -> None:
-        """Lead whenever elected. Raises if the records fail, or if the state machine does."""
+        """Lead whenever elected. Raises if the records fail, or for a bug that no job brought out."""
         own = ControllerStatus(self._config.id, self._config.address, os.getpid(), self._config.dir, False)
         self._records.announced[own.id] = msgspec.json.encode(own)
         while True:
@@ -126,18 +126,19 @@ class ControllerServer:
                 link.abort()
 
     async def _tick(self, machine: Controller) -> None:
-        last = time.monotonic()
-        while not (machine.stale and machine.is_settled):
+        last, logged = time.monotonic(), None
+        while not machine.is_spent:
             now = time.monotonic()
             self._feed(effects.TimePassed(0 if self._records.is_in_doubt() else now - last))
             last = now
+            if machine.stale != logged and machine.is_settled:
+                log.error("%s", logged := machine.stale)
             await asyncio.sleep(TICK_S)
-        log.error("%s", machine.stale)
-        await asyncio.Event().wait()
+        await asyncio.sleep(TICK_S)  # For its last answer to leave.
 
     async def _write(self, term: Term) -> None:
-        while True:
-            self._feed(effects.Written(await term.write((await self._writes.get()).changes)))
+        while write := await self._writes.get():
+            self._feed(effects.Written(await term.write(write.changes)))
 
     def _controllers(self) -> list[ControllerStatus]:
         return [
@@ -167,7 +168,11 @@ class ControllerServer:
             decided = machine.handle(event)
         except Exception as error:  # Its state can no longer be trusted; the records can.
             self._machine = None
-            return self._broken.set_exception(error)
+            if not (changes := machine.last_words(error)):
+                return self._broken.set_exception(error)
+            log.exception("a bug of the controller's own ends this term")
+            self._writes.put_nowait(Write(changes))
+            return self._writes.put_nowait(None)
         for effect in decided:
             if isinstance(effect, Write):
                 self._writes.put_nowait(effect)

@@ -12,6 +12,8 @@ from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import Register
 
 _VERDICT_WITHOUT_COMMIT = re.compile(r"node \S+ knows more, as it (has reached|runs|has seen term) [^.]+")
+_HEARSAY = "it has heard of a saved checkpoint that the records lack"
+_VERDICT_ON_HEARSAY = re.compile(rf"node (.+) knows more, as {_HEARSAY}\.")  # As every release has stored it.
 
 
 def newer_copy(report: Register, state: ClusterState) -> str | None:
@@ -39,7 +41,7 @@ def newer_commit(report: Register, state: ClusterState) -> str | None:
     # A commit up to here may be one that the records have, of which the node heard in a lost history.
     known = state.cluster.doubt.revision if state.cluster.doubt else state.membership.first_revision
     if report.witness and report.witness.revision > max(known, _last_told(report.witness.node, state)):
-        return "it has heard of a saved checkpoint that the records lack"
+        return _HEARSAY
     return None
 
 
@@ -66,6 +68,44 @@ def doubt_records(reason: str, state: ClusterState) -> Doubt:
         state.outbox.save(cluster)
         state.events.add("records in doubt", cluster.id, f"{reason}. See `drumline confirm-records`")
     return cluster.doubt
+
+
+def condemn(node: str, proof: str, state: ClusterState) -> str:
+    verdict = (
+        f"the controller's disk is old or was emptied: node {node} knows more, as {proof}. "
+        "It serves nothing, lest it go back on a saved checkpoint. Put its newest folder back "
+        "(with three controllers, each one's), "
+        "or take models out of the nodes' folders with `drumline checkpoints salvage`, and start a new "
+        "cluster in another folder"
+    )
+    if proof == _HEARSAY:
+        verdict += ". If that node is wrong, start every node, and then run `drumline confirm-records`"
+    state.cluster.stale = verdict
+    state.outbox.save(state.cluster)
+    return verdict
+
+
+def lone_witness(state: ClusterState) -> str | None:
+    """The node on whose word alone the records are condemned, if no copy of a checkpoint backs it."""
+    return found[1] if (found := _VERDICT_ON_HEARSAY.search(state.cluster.stale or "")) else None
+
+
+def bear_out(report: Register, state: ClusterState) -> None:
+    """A copy or a second witness makes the verdict final."""
+    witness, node = lone_witness(state), report.node.id
+    if not witness or is_given_up(report, state) or report.cluster not in (None, state.cluster.id):
+        return
+    if proof := newer_copy(report, state):
+        condemn(node, proof, state)
+    elif node != witness and newer_commit(report, state):
+        condemn(node, f"{_HEARSAY}, and so has node {witness}", state)
+
+
+def lift_verdict(state: ClusterState) -> str | None:
+    """Leave only a doubt, for the operator's confirmation to end. Returns the verdict."""
+    doubt_records(f"node {lone_witness(state)} knows more than they do, as {_HEARSAY}", state)
+    verdict, state.cluster.stale = state.cluster.stale, None
+    return verdict
 
 
 def lift_old_verdict(state: ClusterState) -> None:

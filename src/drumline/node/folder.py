@@ -18,6 +18,7 @@ from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
 from drumline.protocol.control_messages import Heard, Leader, Witness
+from drumline.storage.artifact_client import digest_of
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 log = logging.getLogger(__name__)
@@ -48,7 +49,7 @@ class NodeFolder:
             fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise Error(f"another node is running in {path}") from None
-        self.allegiance = self._written = self._read_allegiance()
+        self.allegiance = self._written = read_allegiance(self._record)
         self._writing, self._next_witness_write = asyncio.Lock(), 0.0
         self._scratch_of: dict[str, Path] = {}
         self._being_removed: dict[Path, asyncio.Future[None]] = {}
@@ -105,18 +106,26 @@ class NodeFolder:
         self._written = self.allegiance
         async with self._writing:
             try:
-                await disk.off_loop(replace_file, self._record, msgspec.json.encode(self._written))
+                await disk.off_loop(replace_file, self._record, _sealed(msgspec.to_builtins(self._written)))
             except OSError as error:  # A node with a full disk must still offer its checkpoints.
                 log.warning("could not write %s: %s", self._record, error)
 
-    def _read_allegiance(self) -> Allegiance:
-        try:
-            record = self._record.read_bytes()
-            if (found := msgspec.json.decode(record, type=_Formatted).format) != FORMAT:
-                raise Error(f"{self.path} has format {found}, and this version of Drumline reads {FORMAT}")
-            return msgspec.json.decode(record, type=Allegiance)
-        except FileNotFoundError:
-            pass
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            log.warning("%s is damaged (%s), so the node joins as a new one", self._record, error)
-        return Allegiance(FORMAT)
+
+def _sealed(fields: dict[str, object]) -> bytes:
+    """Its numbers can condemn the controller's records, so none may change unnoticed."""
+    return msgspec.json.encode(fields | {"digest": digest_of(msgspec.json.encode(fields))})
+
+
+def read_allegiance(path: Path) -> Allegiance:
+    try:
+        fields = msgspec.json.decode(record := path.read_bytes(), type=dict[str, object])
+        if fields.pop("digest", None) is not None and _sealed(fields) != record:  # 0.6.0 wrote none.
+            raise msgspec.DecodeError("it does not match its digest")
+        if (found := msgspec.json.decode(record, type=_Formatted).format) != FORMAT:
+            raise Error(f"{path.parent} has format {found}, and this version of Drumline reads {FORMAT}")
+        return msgspec.json.decode(record, type=Allegiance)
+    except FileNotFoundError:
+        pass
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        log.warning("%s is damaged (%s), so the node joins as a new one", path, error)
+    return Allegiance(FORMAT)

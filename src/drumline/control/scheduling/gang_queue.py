@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from drumline.control.blame import Blame
 from drumline.control.effects import RequestId
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
@@ -170,7 +171,8 @@ class GangQueue:
             if self._has_waited(ticket):
                 ticket.awaited_workers = ticket.workers
             if self._nodes_changed:
-                self._assess(ticket)
+                with Blame(ticket.request.caller.job):
+                    self._assess(ticket)
                 if ticket.lacking and (reason := self.refusal(ticket)):
                     refusals.append((ticket, reason))
                     continue
@@ -334,7 +336,8 @@ class GangQueue:
                 break
             if ticket.slots <= self._table.firm and self.would_fit(ticket, Counter()):
                 ticket.fits_since = now if fits_since is None else fits_since
-                self._reserve_in_turn(ticket, now - ticket.fits_since)
+                with Blame(ticket.request.caller.job):
+                    self._reserve_in_turn(ticket, now - ticket.fits_since)
                 break
             is_overdue = ticket.restarting or now - ticket.since > OVERTAKING_S
             if waiting and not is_overdue:
@@ -407,6 +410,7 @@ class GangQueue:
         )
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         placed, machines = place(needs, candidates), self._table.machines
+        assert len(placed) == ticket.ranks, "a gang is placed only where it fits"
         used = Counter({node: min(count, node.room) for node, count in Counter(placed).items()})
         return [machines[node.id] for node in placed], [machines[node.id] for node in used.elements()]
 

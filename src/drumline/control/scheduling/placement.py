@@ -38,7 +38,7 @@ class GangNeeds:
     replicas: int = 1
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
     fewest: int | None = None  # If set, the ranks may share the room of so many.
-    crashing: Collection[str] = ()  # Those of the troubled on which this job's members keep dying.
+    crashing: Collection[str] = ()  # This job's members keep dying on them. They count as troubled.
 
 
 class _Option(NamedTuple):
@@ -54,13 +54,14 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     """
     shunned = left_out(needs.avoid, needs.avoid_pairs, {node.id: node.room for node in candidates})
     reachable = [node for node in candidates if node.id not in shunned]
-    sound = [node for node in reachable if node.id not in needs.troubled]
+    troubled = {*needs.troubled, *needs.crashing}
+    sound = [node for node in reachable if node.id not in troubled]
     own_kind = [node for node in reachable if node.processor == needs.processor]
     best = [node for node in sound if node.processor == needs.processor]
     fewest = needs.fewest or needs.workers
     first = sound if _room(best) >= needs.workers else []
     # A gang that needs shunned nodes anyway still keeps off the troubled ones, if it can.
-    calm = [node for node in candidates if node.id not in needs.troubled]
+    calm = [node for node in candidates if node.id not in troubled]
     if _room([node for node in calm if node.processor == needs.processor]) < needs.workers:
         calm = []
     elif any(node.id in needs.crashing for node in candidates):

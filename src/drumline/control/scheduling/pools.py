@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from drumline.control.blame import Blame
 from drumline.control.effects import Notify
 from drumline.control.outbox import Outbox
 from drumline.control.scheduling.slots import HeldLease, Machine, SlotTable
@@ -303,7 +304,9 @@ class Pools:
         ]
         while pools:
             pool = min(pools, key=lambda pool: (-pool.share.priority, pool.share.slots, pool.rank))
-            if not serve(pool):
+            with Blame(pool.want.caller.job):
+                is_served = serve(pool)
+            if not is_served:
                 pools = [other for other in pools if other is not pool and not fails_alike(pool, other)]
             elif pool.missing <= 0:
                 pools.remove(pool)
