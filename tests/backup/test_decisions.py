@@ -26,11 +26,12 @@ class Backup:
     def __init__(self, is_begun=True):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
         self.damaged, self.deleted, self.id = set(), [], secrets.token_hex(8) if is_begun else ""
+        self.keys = set()
 
     def listing(self):
         claims, copies = sorted(self.claims), list(self.copies.values())
         id = self.id or layout._id_of_older_backup(claims, copies)
-        return BackupListing(claims, copies, self.deleted, id=id, lacks_id_file=not self.id)
+        return BackupListing(claims, copies, self.deleted, set(self.keys), id=id, lacks_id_file=not self.id)
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -68,6 +69,8 @@ class Cluster(Bench):
                     self.backup.claims.append((number, cluster))
                 case messages.WriteId(id):
                     self.backup.id = id
+                case messages.WriteKeys(keys):
+                    self.backup.keys.update(keys)
                 case messages.DescribeRuns(folders):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():
@@ -287,7 +290,7 @@ def test_train_fails_once_the_backup_has_failed_or_hung_for_long_and_the_copy_fo
     assert cluster.ticks / 10 >= PATIENCE_S
     cluster.wait(LONGEST_RETRY_S)
     cluster.work()
-    assert cluster.await_backup(run).result() is None
+    assert cluster.answer(cluster.await_backup(run)) is None
 
 
 def test_a_new_cluster_never_says_that_a_name_is_unknown_before_it_has_read_the_backup(cluster):

@@ -5,8 +5,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
-from drumline.control.backup.service import SAVES_HELD_S, SILENCE_S, SYNC_PATIENCE_S
+from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S, SYNC_PATIENCE_S
+from drumline.control.backup.service import SAVES_HELD_S, SILENCE_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages

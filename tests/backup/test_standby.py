@@ -10,8 +10,8 @@ from drumline.control.backup.failures import RETRY_S
 from drumline.control.backup.service import SILENCE_S
 from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol.backup_messages import AdoptRuns, AwaitKeys, AwaitRemoval, BackupProgress
-from drumline.protocol.control_messages import CloseJob, DeleteCheckpoint, DriverEnded, FindCheckpoint
+from drumline.protocol.backup_messages import AdoptRuns, AwaitRemoval, BackupProgress
+from drumline.protocol.control_messages import CloseJob, DeleteCheckpoint, FindCheckpoint
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
 from tests.backup.test_evidence import cluster, folder_of, step  # noqa: F401
 
@@ -143,14 +143,6 @@ def test_a_listed_backup_vouches_for_finished_work_while_dead_nodes_are_awaited(
     cluster.work(), cluster.wait(NEWCOMERS_WAIT_S + 1)
     with pytest.raises(ClusterUnavailableError, match="n2, n3 to return"):
         found.result()
-
-
-def test_a_reader_says_that_it_does_not_back_up_a_finished_key(cluster):
-    reader = Cluster(cluster.backup)
-    program = reader.submitted(key="night")
-    reader.send(DriverEnded(program.caller, 0), reader.nodes[reader.status().jobs[-1].node].peer)
-    with pytest.raises(ClusterUnavailableError, match="only reads"):
-        reader.answer(reader.send(AwaitKeys()))
 
 
 @pytest.mark.parametrize("is_running", [False, True])

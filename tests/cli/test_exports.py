@@ -28,6 +28,11 @@ def export(suffix, value):
         pd.Series({"a": 1}),
         pd.DataFrame({"a": [1]}),
         pl.Series([1, None]),
+        pl.Series([[1, None]], dtype=pl.Array(pl.Int64, 2)),
+        pl.Series([0], dtype=pl.Datetime(time_zone="Asia/Tokyo")),
+        b"salt\0",
+        "text\0",
+        [b"salt\0"],
     ],
 )
 def test_npz_refuses_what_an_array_would_change(value):
@@ -53,3 +58,9 @@ def test_pkl_holds_a_class_that_cannot_be_imported():
         loss = 0.5
 
     assert pickle.load(export(".pkl", Best()))["value"].loss == 0.5
+
+
+@pytest.mark.parametrize("empty", [{}, []])
+def test_npz_keeps_the_name_of_an_empty_container(empty):
+    file = np.load(export(".npz", {"seen": empty, "salt": b"a\0b"}))
+    assert file["value/seen"].size == 0 and file["value/salt"].item() == b"a\0b"

@@ -241,6 +241,27 @@ def test_files_saved_in_the_programs_copy_outlive_the_job(shared_cluster):
     assert files == {"models/best": "new", "rates": "new"}
 
 
+@pytest.mark.parametrize("fault", ["down", "kill"])
+def test_files_saved_in_the_programs_copy_outlive_its_node(make_cluster, fault):
+    saver = """
+        import os, pathlib, time
+        if os.environ["DRUMLINE_ATTEMPT"] == "0":
+            pathlib.Path(__file__).with_name("best").touch()
+            print("saved", flush=True)
+            time.sleep(600)
+    """
+    cluster = make_cluster(nodes=1)
+    cluster.start_cli("submit", cluster.write(saver)).wait_for_output("saved")
+    cluster.down() if fault == "down" else cluster.kill("n0")
+    cluster.up()
+    assert [path.name for path in cluster.dir.glob("nodes/n0/outputs/*/*")] == ["best"]
+
+
+def test_a_job_can_be_given_its_mixed_libraries(shared_cluster):
+    program = shared_cluster.write("import os; print(os.environ['DRUMLINE_MIXED_LIBRARIES'])")
+    assert shared_cluster.cli("submit", "--env=DRUMLINE_MIXED_LIBRARIES=fern", program).stdout == "fern\n"
+
+
 def test_files_saved_in_the_programs_copy_outlive_a_cancel(cluster):
     saver = """
         import pathlib, time

@@ -81,6 +81,20 @@ def test_two_jobs_have_other_versions_side_by_side(shared_cluster, tmp_path):
     assert "No module named 'fern'" in c.cli("submit", program, check=False).stdout
 
 
+def test_a_jobs_own_path_follows_its_interpreters_folder(shared_cluster):
+    program = shared_cluster.write("""
+        import subprocess
+        import drumline as dl
+
+        def path():
+            return subprocess.getoutput("echo $PATH")
+
+        print(path(), dl.get(dl.remote(path).remote()))
+    """)
+    done = shared_cluster.cli("submit", "--python", sys.executable, "--env=PATH=/tools:/bin", program)
+    assert done.stdout.split() == [f"{os.path.dirname(sys.executable)}:/tools:/bin"] * 2
+
+
 def test_a_restart_and_a_retry_keep_their_versions_until_the_list_forbids_them(cluster, tmp_path):
     wheel(tmp_path, "1.0")
     words = (

@@ -83,6 +83,18 @@ class Slurm:
         path = self.work / f"slurm-{job}.out"
         return path.read_text() if path.exists() else ""
 
+    def batch(self, words):
+        (script := self.work / "job.sbatch").write_text(f"#!/bin/sh\nexec drumline slurm {words}\n")
+        return self.run("sbatch", "--parsable", "--mem=4000", "--nodes=2", "--exclusive", script)
+
+    def wait_for_output(self, job, pattern):
+        return wait_for(lambda: re.findall(pattern, self.output(job)), pattern, 180)[-1]
+
+    def status(self, job):
+        address = self.wait_for_output(job, r"joined the controller at (\S+)\n")
+        cluster = {"DRUMLINE_ADDRESS": address, "DRUMLINE_TOKEN": self.run("drumline", "token")}
+        return json.loads(self.run("drumline", "status", "--json", **cluster))
+
     def wait_for_state(self, job, *states):
         def shown():
             text = self.run("scontrol", "show", "job", job)
@@ -148,6 +160,50 @@ def test_a_job_passes_on_its_code_and_goes_on_from_its_backup_when_it_is_requeue
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
     assert "resumes from step 12, which is from the backup" in slurm.output(job)
     assert total in slurm.output(job)
+
+
+HELD = """
+import os, time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    gang.track(seen=(seen := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            seen += gang.all_reduce(np.array([float(len(batch["id"]))]))
+            while gang.step == 6 and os.path.exists("hold"):
+                time.sleep(0.1)
+
+dl.train(fit, dl.range(200), workers=2, name="model", checkpoint_every=4)
+"""
+
+
+def held_at_step_6(slurm):
+    (slurm.work / "night.py").write_text(HELD), (slurm.work / "hold").touch()
+    slurm.run("drumline", "backup", "init", "backup")
+    job = slurm.batch("--backup backup night.py")
+    wait_for(lambda: list(slurm.work.glob("backup/completed/*.step4.*")), "a copy of step 4", 180)
+    return job
+
+
+def test_checkpoints_that_the_backup_lacks_stay_and_can_be_salvaged(slurm):
+    job = held_at_step_6(slurm)
+    (slurm.work / "backup").rename(slurm.work / "away"), (slurm.work / "hold").unlink()
+    wait_for(lambda: slurm.status(job)["gangs"][0]["saved_step"] == 10, "the last checkpoint", 180)
+    slurm.run("scontrol", "requeuehold", job)
+    command = slurm.wait_for_output(job, r"run this there: (.*)\n")
+    slurm.wait_for_state(job, "PENDING")
+    assert "Wrote step 10" in slurm.run(*command.split(), "--run=r1", "--to=model.npz")
+
+
+def test_a_killed_controller_starts_again(slurm):
+    job = held_at_step_6(slurm)
+    psutil.Process(slurm.status(job)["controllers"][0]["pid"]).kill()
+    (slurm.work / "hold").unlink()
+    assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
+    assert list(slurm.work.glob("backup/completed/*.step10.ended.*"))
+    assert not list((slurm.work / "scratch").iterdir())
 
 
 def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_cluster):

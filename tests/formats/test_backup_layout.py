@@ -60,6 +60,14 @@ def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
     assert found == [(1, True, False), (2, True, False)]
 
 
+def test_a_copy_whose_description_is_cut_short_is_not_whole(folder):
+    backup = Backup(Folder(str(folder)))
+    backup.listing()
+    description = next(folder.glob("runs/r1.*/run-*"))
+    description.write_bytes(description.read_bytes()[:-1])
+    assert sorted((copy.run, copy.is_whole) for copy in backup.listing().copies) == [(1, False), (2, True)]
+
+
 def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
     backup = Backup(Folder(str(folder)))
     shutil.rmtree(lost := next(folder.glob("runs/r1.*")))

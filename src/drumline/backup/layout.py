@@ -52,6 +52,7 @@ class Backup:
 
     def __init__(self, place: Place) -> None:
         self._place = place
+        self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
 
     def claims(self) -> list[tuple[int, str]]:
         claims = [claim for name in self._place.sizes("clusters") if (claim := _CLAIM.fullmatch(name))]
@@ -89,7 +90,8 @@ class Backup:
                     bool({_UNFINISHED, f"{_UNFINISHED}.new"} & set(files)),
                 )
                 was_completed = bool(stated or has_receipt or (_BEGUN in files and not is_marked))
-                is_whole, is_abandoned = has_receipt and stated == [packed], is_marked and not was_completed
+                is_whole = has_receipt and stated == [packed] and self._is_described(folder, files)
+                is_abandoned = is_marked and not was_completed
                 rank = max((float(each[1]) for name in files if (each := _RANK.fullmatch(name))), default=0)
                 copies.append(
                     RunCopy(folder, run, version, claim, was_completed, is_whole, is_abandoned, rank)
@@ -102,6 +104,23 @@ class Backup:
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
         id = min(ids, default=_id_of_older_backup(claims, copies))
         return BackupListing(claims, copies, deleted, keys, id, lacks_id_file=not ids)
+
+    def _is_described(self, folder: str, files: dict[str, int]) -> bool:
+        """No name states a description's own size, so it is read whenever that is new."""
+        name = next(filter(_DESCRIPTION.fullmatch, files))
+        if self._sound_sizes.get(path := f"runs/{folder}/{name}") != files[name]:
+            try:
+                self._checked_text(folder, name)
+            except (DamagedCopyError, FileNotFoundError):
+                return False
+            self._sound_sizes[path] = files[name]
+        return True
+
+    def _checked_text(self, folder: str, name: str) -> bytes:
+        digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
+        if digest != digest_of(text).encode():
+            raise self.damage(folder, f"{name} does not match its digest")
+        return text
 
     def write_key(self, name: str) -> None:
         self._place.write(f"keys/{name}", b"")
@@ -155,9 +174,7 @@ class Backup:
                 "its run-BYTES file is missing. Put it back, or give up that run by removing "
                 f"the folder and any completed/{folder}",
             )
-        digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
-        if digest != digest_of(text).encode():
-            raise self.damage(folder, f"{name} does not match its digest")
+        text = self._checked_text(folder, name)
         self._check_version(msgspec.json.decode(text, type=Versioned).version)
         return msgspec.json.decode(text, type=StoredRun)
 

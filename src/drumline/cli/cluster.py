@@ -1,6 +1,5 @@
 """Commands that start, stop and repair a cluster."""
 
-import sys
 from functools import partial
 from typing import Annotated
 
@@ -83,10 +82,10 @@ def _sync_before_down(cluster: LocalCluster) -> None:
     advice = "Keep its folder until `drumline up` and `drumline backup sync` have succeeded"
     awake = [id for id in shape.controller_ids if id in running and not running[id].paused]
     if 2 * len(awake) <= len(shape.controllers):
-        print(
-            f"No controller leads, so the backup may lack the newest checkpoints. {advice}.", file=sys.stderr
+        raise LaunchError(
+            "the cluster is stopped, but no controller led it, so the backup may lack the newest "
+            f"checkpoints. {advice}"
         )
-        return
     try:
         sync_backup(cluster.folder.path, holds_saves=True)
     except Error as error:

@@ -36,12 +36,21 @@ def _exact_array(value: Any) -> Any:
         hasattr(value, "keys") and list(value.keys()) != list(range(len(value)))
     ):
         raise ValueError("its labels would be lost")
+    if getattr(getattr(value, "dtype", None), "time_zone", None):
+        raise ValueError("its time zone would be lost")
     array, items = np.asarray(value), value.to_list() if hasattr(value, "to_list") else value
-    if array.dtype.kind == "f" and array.ndim == 1 and isinstance(items, list | tuple):
-        for item, stored in zip(items, array.tolist(), strict=True):
-            if item != stored and item == item:
-                raise ValueError(f"{item} would become {stored}")
+    if array.dtype.kind in "fSU" and isinstance(items, list | tuple | str | bytes):
+        _check_same(items, array.tolist())
     return array
+
+
+def _check_same(given: Any, stored: Any) -> None:
+    if isinstance(given, list | tuple):
+        for pair in zip(given, stored, strict=True):
+            _check_same(*pair)
+    elif given != stored and given == given:
+        is_text = isinstance(given, str | bytes)
+        raise ValueError("its last zero bytes would be lost" if is_text else f"{given} would become {stored}")
 
 
 def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
@@ -50,6 +59,8 @@ def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
     if not isinstance(value, Mapping):
         yield name, value
         return
+    if name and not value:
+        yield name, []
     for key, item in value.items():
         yield from _leaves(item, f"{name}/{key}" if name else key)
 

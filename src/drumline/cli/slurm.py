@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import os
 import re
+import shlex
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import takewhile
 from pathlib import Path
@@ -30,12 +31,15 @@ from drumline.launch.discovery import Endpoint, given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing
+from drumline.node.programs.program_files import OUTPUTS_FOLDER, clear_scratch
 from drumline.protocol.backup_messages import CheckBackup
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
+from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 JOIN_S, STOP_S, POLL_S = 300.0, 60.0, 0.2
+_MAY_REMOVE = b"the checkpoints may go\n"  # The last word to each node, unless the backup may lack one.
 _DRUMLINE = sys.executable, "-P", "-m", "drumline"
 
 Scratch = Annotated[
@@ -69,12 +73,21 @@ def slurm(
     with contextlib.ExitStack() as cleanup:
         children = _Children(cleanup)
         folder = cleanup.enter_context(_temporary(scratch))
-        controller = children.start(
+        start_controller = partial(
+            children.start,
             [*_DRUMLINE, "controller", *_options(dir=folder, address=address, backup=place)],
             stop=signal.SIGINT,
             # Slurm signals every process of a job at once, and this one must outlast the last copy.
             preexec_fn=partial(signal.pthread_sigmask, signal.SIG_BLOCK, [signal.SIGTERM]),
         )
+        controller = start_controller()
+
+        def keep_controller() -> None:
+            nonlocal controller
+            if controller.poll() == -signal.SIGKILL:
+                note("drumline: the controller was killed, and starts again")
+                controller = start_controller()
+
         nodes = children.start(
             [*_srun(count), *_DRUMLINE, "slurm-node", *_options(scratch=scratch, slots=slots, memory=memory)],
             stdin=subprocess.PIPE,
@@ -85,17 +98,21 @@ def slurm(
         if children.is_terminated:
             raise typer.Exit(TERMINATED)
         note(f"drumline: {counted(count, 'node')} joined the controller at {address}")
-        code = children.run([*_DRUMLINE, "submit", *words])
+        code = children.run([*_DRUMLINE, "submit", *words], keep_controller)
         try:
             sync_backup(None, holds_saves=True)
         except Error as error:
             print_error(error)
             code = code or 1
+        else:
+            with contextlib.suppress(BrokenPipeError):
+                assert nodes.stdin
+                os.write(nodes.stdin.fileno(), _MAY_REMOVE)
     raise typer.Exit(code)
 
 
 def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = None) -> None:
-    """Keep a node with this task's share of the machine, until the standard input closes."""
+    """Keep a node with this task's share of the machine, until its input closes or has a last word."""
     cores = int(os.environ["SLURM_CPUS_ON_NODE"])
     megabytes = int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or cores * int(
         os.environ.get("SLURM_MEM_PER_CPU", 0)
@@ -103,7 +120,7 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
     sizing = Sizing(slots=slots or cores, memory=memory, memory_limit=f"{megabytes}MB" if megabytes else None)
     controllers, id = os.environ["DRUMLINE_ADDRESS"], os.environ["SLURMD_NODENAME"]
     signal.signal(signal.SIGTERM, lambda *_: None)
-    with _temporary(scratch) as folder:
+    with _temporary(scratch, lambda: sys.stdin.buffer.readline() == _MAY_REMOVE) as folder:
         code = -signal.SIGKILL
         while code == -signal.SIGKILL:
             if not (node := os.fork()):
@@ -124,10 +141,11 @@ class _Children:
         self._cleanup.callback(self._stop, child, stop)
         return child
 
-    def run(self, command: list[str]) -> int:
+    def run(self, command: list[str], meanwhile: Callable[[], None]) -> int:
         child = self.start(command, stop=signal.SIGTERM)
         while child.poll() is None and not self.is_terminated:
             time.sleep(POLL_S)
+            meanwhile()
         self._stop(child, signal.SIGTERM)
         return child.returncode if child.returncode >= 0 else 128 - child.returncode
 
@@ -166,17 +184,30 @@ def _options(**values: object) -> list[str]:
 
 
 @contextlib.contextmanager
-def _temporary(scratch: Path | None) -> Iterator[str]:
+def _temporary(
+    scratch: Path | None, may_lose_checkpoints: Callable[[], bool] = lambda: False
+) -> Iterator[str]:
+    """A folder that is removed afterwards, if what matters in it is safe elsewhere."""
     folder = tempfile.mkdtemp(prefix=f"drumline-{os.environ['SLURM_JOB_ID']}-", dir=scratch)
     try:
         yield folder
     finally:
-        if saved := list(Path(folder).glob("node/outputs/*")):
+        node, host = Path(folder, "node").absolute(), os.uname().nodename
+        is_cleared = clear_scratch(node)
+        if saved := list(node.glob(f"{OUTPUTS_FOLDER}/*")):
             kept = tempfile.mkdtemp(prefix="drumline-outputs-", dir=scratch)
             for path in saved:
                 path.rename(Path(kept, path.name))
-            note(f"drumline: the files saved in the program's copy are now in {os.uname().nodename}:{kept}")
-        shutil.rmtree(folder, ignore_errors=True)
+            note(f"drumline: the files saved in the program's copy are now in {host}:{kept}")
+        if any(node.glob(f"{CHECKPOINT_FOLDER}/r*")) and not may_lose_checkpoints():
+            note(
+                f"drumline: {host}:{folder} is kept, since the backup may lack its checkpoints. To recover "
+                f"them, run this there: drumline checkpoints salvage {shlex.quote(str(node))}"
+            )
+        elif not is_cleared:
+            note(f"drumline: {host}:{folder} is kept, since it has files saved in the program's copy")
+        else:
+            shutil.rmtree(folder, ignore_errors=True)
 
 
 async def _await_nodes(count: int, children: _Children, needed: dict[str, subprocess.Popen[bytes]]) -> None:

@@ -65,6 +65,8 @@ async def _serve(config: ControllerConfig, token: str) -> None:
     await asyncio.wait([work])
     if not work.cancelled():
         work.result()
+    if sync.done():
+        sync.result()
 
 
 async def _sync_when(is_stopping: asyncio.Event, config: ControllerConfig, token: str) -> None:
@@ -75,7 +77,8 @@ async def _sync_when(is_stopping: asyncio.Event, config: ControllerConfig, token
             await asyncio.wait_for(pool.call(config.address, SyncBackup(holds_saves=True)), SYNC_S)
         except (Error, TimeoutError) as error:
             if not isinstance(error, NotLeaderError):
-                log.error("stopping, though %s", str(error) or "the backup may lack the newest checkpoints")
+                why = str(error) or "the backup may lack the newest checkpoints"
+                raise Error(f"stopping, though {why}") from None
 
 
 async def _control(config: ControllerConfig, token: str, has_backup: asyncio.Event) -> None:

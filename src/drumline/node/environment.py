@@ -32,9 +32,10 @@ def worker_environment(threads: int) -> dict[str, str]:
     return _ALLOCATORS | dict(os.environ) | jemalloc | _REPEATABLE | _PLAIN_OUTPUT | counts
 
 
-def path_for(python: str) -> dict[str, str]:
+def path_for(python: str, variables: dict[str, str] | None = None) -> dict[str, str]:
     """A job with its own libraries finds their commands first."""
-    return {"PATH": os.pathsep.join([os.path.dirname(python), *os.get_exec_path()])} if python else {}
+    path = os.get_exec_path({**os.environ, **(variables or {})})
+    return {"PATH": os.pathsep.join([os.path.dirname(python), *path])} if python else {}
 
 
 def driver_environment(

@@ -5,7 +5,6 @@ import contextlib
 import fcntl
 import logging
 import os
-import shutil
 import time
 from collections.abc import Collection
 from pathlib import Path
@@ -17,6 +16,7 @@ from msgspec.structs import replace
 from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
+from drumline.node.programs import program_files
 from drumline.protocol.control_messages import Heard, Leader, Witness
 from drumline.storage.artifact_client import digest_of
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
@@ -43,7 +43,8 @@ class NodeFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.checkpoints, self.store, self.logs = path / CHECKPOINT_FOLDER, path / "store", path / "logs"
-        self._scratch, self._record, self.outputs = path / "scratch", path / "node.json", path / "outputs"
+        self._scratch, self.outputs = path / program_files.SCRATCH_FOLDER, path / program_files.OUTPUTS_FOLDER
+        self._record = path / "node.json"
         make_folder(path)
         try:
             fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -52,7 +53,7 @@ class NodeFolder:
         self.allegiance = self._written = read_allegiance(self._record)
         self._writing, self._next_witness_write = asyncio.Lock(), 0.0
         self._scratch_of: dict[str, Path] = {}
-        self._being_removed: dict[Path, asyncio.Future[None]] = {}
+        self._being_removed: dict[Path, asyncio.Future[bool]] = {}
         self.clear_scratch()
         self._stopped_marker = path / "stopped"
         self.was_stopped = self._stopped_marker.exists()
@@ -65,7 +66,7 @@ class NodeFolder:
             self._stopped_marker.touch()
 
     def clear_scratch(self) -> None:
-        shutil.rmtree(self._scratch, ignore_errors=True)
+        program_files.clear_scratch(self.path)
 
     def scratch_of(self, job: str) -> Path:
         if job not in self._scratch_of:
@@ -79,7 +80,7 @@ class NodeFolder:
         self._being_removed = {path: each for path, each in self._being_removed.items() if not each.done()}
         for job in self._scratch_of.keys() - set(jobs):
             path = self._scratch_of.pop(job)
-            self._being_removed[path] = disk.off_loop(shutil.rmtree, path, True)
+            self._being_removed[path] = disk.off_loop(program_files.remove_scratch, path)
 
     async def join(self, cluster: str) -> None:
         if self.allegiance.cluster != cluster:

@@ -6,9 +6,9 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 
+from drumline.protocol.types import MIXED_LIBRARIES_VARIABLE
 from drumline.runtime.ownership import installed_build, installed_version
 
-EXCEPTIONS_VARIABLE = "DRUMLINE_MIXED_LIBRARIES"
 _IN_EVERY_WORKER = "numpy", "polars", "pyarrow"
 
 
@@ -51,11 +51,11 @@ class LibraryVersions:
 
     def _compare(self, module: str, version: str, place: str) -> str | None:
         first, where = self._first.setdefault(module, (version, place))
-        excepted = os.environ.get(EXCEPTIONS_VARIABLE, "").replace(",", " ").split()
+        excepted = os.environ.get(MIXED_LIBRARIES_VARIABLE, "").replace(",", " ").split()
         if version == first or any(f"{module}.".startswith(f"{each}.") for each in excepted):
             return None
         return (
             f"the library {module} is version {version} {place}, and {first} {where}. "
             f"Install one version everywhere, or if that does not matter, run the program with "
-            f"{EXCEPTIONS_VARIABLE}={module}"
+            f"{MIXED_LIBRARIES_VARIABLE}={module}"
         )

@@ -50,6 +50,8 @@ class Backups:
         self.refusal: str | None = None  # Why this cluster must not use the backup.
         self.wants_claim = self.wants_listing = False
         self.listed_at = -math.inf
+        self.listings = self._listings_wanted = 0
+        self._is_agent_idle = False  # It will not list the backup until it is told to.
         self._checked = 0, 0
         self._copied_at: dict[str, float] = {}
         self._verified_at: dict[str, float] = {}  # By folder.
@@ -62,7 +64,7 @@ class Backups:
         self.failures = Failures(state)
 
         self.answers: dict[type, Callable[[Any], object]] = {
-            messages.GetBackupPlace: lambda _: self.place,
+            messages.GetBackupPlace: self._greet_agent,
             messages.NextBackupOrder: self._next_order,
             messages.AwaitBackupWork: self._await_work,
             messages.AdoptRuns: self._adopt,
@@ -109,6 +111,16 @@ class Backups:
             return f"the backup in {self.record.place} to be read: it may know of newer checkpoints"
         return None
 
+    def ask_for_listing(self) -> int:
+        """Returns what `listings` will be once one has come that began after now."""
+        wanted = self.listings + (1 if self._is_agent_idle else 2)
+        self._listings_wanted = max(self._listings_wanted, wanted)
+        return wanted
+
+    def wanted(self) -> dict[str, list[RunRecord]]:
+        """The runs that belong in the backup, by name."""
+        return {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
+
     def hurry(self, run: str) -> None:
         """Copy a running run's newest checkpoint without waiting for its turn."""
         self._copied_at.pop(run, None)
@@ -121,12 +133,16 @@ class Backups:
 
     # For the agent.
 
+    def _greet_agent(self, _: object) -> str | None:
+        self._is_agent_idle = False
+        return self.place
+
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
         if not self.record:
             return None
         record = self.record = recognise(self._state, self.record, request.listing)
         self.failures.heard_at = self.listed_at = self._outbox.now
-        self.wants_listing = False
+        self.wants_listing, self.listings = False, self.listings + 1
         view = self._take_in(record, request.listing)
         self._check_last_order(view)
         self._state.copies.spare(None)
@@ -147,7 +163,7 @@ class Backups:
             self._note_failure("", view.claim.absence)
         elif self.subject or not order:
             self.failures.clear("")
-        self._order = order
+        self._order, self._is_agent_idle = order, order is None
         if isinstance(order, messages.ClaimBackup):
             record.claim, record.epoch = order.number, self._state.cluster.epoch
             self._outbox.save(record)
@@ -212,9 +228,10 @@ class Backups:
         last, self._checked = self._checked, (self._outbox.revision, int(now))
         is_unchanged = last == self._checked and not (self.requested or self.wants_claim)
         interval_s = RETRY_S if self.view and self.view.listing.id != self._known_id else COPY_INTERVAL_S
-        interval_s = 0 if self.wants_listing else interval_s
+        interval_s = 0 if self.wants_listing or self.listings < self._listings_wanted else interval_s
         if now - self.listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
             raise NotYet
+        self._is_agent_idle = False
 
     @property
     def _known_id(self) -> str | None:
@@ -324,10 +341,12 @@ class Backups:
                 yield order
             elif self.record and self.record.is_closed:  # Its records have been confirmed.
                 yield "", view.claim.next()
+            elif order[0] == KEYS:  # They conflict with nothing, so they need no claim.
+                yield order
 
     def _changes(self, view: View) -> Iterator[tuple[str, BackupOrder]]:
         contents, now = view.contents, self._outbox.now
-        wanted = {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
+        wanted = self.wanted()
         if (keys := self.missing_keys(view)) and self.failures.may_try(KEYS):
             yield KEYS, messages.WriteKeys(keys)
         records = [record for records in wanted.values() for record in records]

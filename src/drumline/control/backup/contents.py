@@ -67,6 +67,15 @@ class Contents:
             return False
         return _is_original(copy, record) or copy.version >= version_of(self._runs.all[record.id])
 
+    def was_replaced_by_owner(self, record: RunRecord) -> bool:
+        """Whether this cluster only reads, and the owner has dropped an unfinished run for a newer."""
+        if self._record.is_closed or record.state == "finished" or record.id in self.known:
+            return False
+        held = (gang.record for id in self.whole if (gang := self._runs.all.get(id)))
+        return any(
+            each.name == record.name and each.saved and each.ranked_at > record.ranked_at for each in held
+        )
+
     def unranked(self, record: RunRecord) -> str | None:
         """The folder of its copy, if that lacks the rank that a retry has given the run."""
         copy = self.whole.get(record.id)

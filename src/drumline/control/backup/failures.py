@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from drumline.control.state import ClusterState
 
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
+PATIENCE_S, SYNC_PATIENCE_S = 300.0, 10.0  # With a failure: that of a program, and that of a command.
+SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,7 @@ class Failures:
         """A failure of the subject or of the whole backup, which has lasted `for_s` and is recent."""
         now = self._outbox.now
         for failure in filter(None, map(self._failures.get, (subject, ""))):
-            if now - failure.first_at >= for_s and now - failure.last_at < within_s:
+            if now - failure.first_at >= for_s and now - failure.last_at <= within_s:
                 return failure.problem
         return f"it has not answered for {silence_s:.0f} s" if now - self.heard_at > silence_s else None
 

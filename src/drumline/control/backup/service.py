@@ -5,8 +5,8 @@ from typing import Any
 
 from drumline.control import resuming
 from drumline.control.backup.backups import KEYS, OLD_COPIES, STRAY, Backups, View
-from drumline.control.backup.contents import by_name, version_of, wanted_of
-from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
+from drumline.control.backup.confirmations import Confirmations
+from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import BackupRecord, RunRecord, number_of
 from drumline.control.state import ClusterState
@@ -25,10 +25,7 @@ from drumline.protocol.control_messages import (
 from drumline.protocol.status_messages import GetMetrics
 
 FRESH_S = 0.5
-PATIENCE_S, KEYS_PATIENCE_S = 300.0, 10.0
-SYNC_PATIENCE_S = 10.0
 SAVES_HELD_S = 30.0  # After a sync for `down`. They go on if the cluster is not stopped after all.
-SILENCE_S = 60.0  # Longer than any one request of the agent to the backup should take.
 
 
 class BackupService:
@@ -41,11 +38,9 @@ class BackupService:
         self._backups, self._failures = backups, backups.failures
         self._vouching = vouching
         self._saves_held_until = 0.0
-        self._syncs: dict[RequestId, dict[str, RunVersion]] = {}  # How far each running run had come.
+        self._confirmations = Confirmations(state, backups)
 
         answers: dict[type, Callable[[Any], object]] = {
-            messages.AwaitBackup: self._await_copy,
-            messages.AwaitKeys: self._await_keys,
             messages.AwaitRemoval: self._await_removal,
             messages.BeginOnce: self._begin_once,
             messages.CheckBackup: self._describe,
@@ -55,6 +50,9 @@ class BackupService:
             kind: state.outbox.answering(decide) for kind, decide in (backups.answers | answers).items()
         }
         self.handlers[messages.SyncBackup] = self._sync
+        self.handlers |= dict.fromkeys(
+            [messages.AwaitBackup, messages.AwaitKeys], self._confirmations.confirm
+        )
         state.confirming.is_in_backup = self._has_commit
 
     def prepare_for(self, request: object) -> None:
@@ -217,80 +215,14 @@ class BackupService:
         self._backups.requested.pop(record.id, None)
         return f"run {record.id} of {record.name!r} could not be restored from the backup: {problem}"
 
-    def _await_copy(self, request: messages.AwaitBackup) -> None:
-        gang = next(
-            (each for each in self._runs.of_job(request.job) if each.record.index == request.index), None
-        )
-        if not (self._backups.record and gang):
-            return
-        if (record := self._runs.get(gang.checkpoint_owner).record).name is None or record.deleted:
-            return
-        wanted = wanted_of(by_name(self._runs.all)[record.name])
-        # Newer runs may have taken its place already.
-        awaited = [record] if record in wanted else [each for each in wanted if each.state == "finished"]
-        for each in awaited:
-            contents = self._backups.view.contents if self._backups.view else None
-            if (
-                self._backups.refusal
-                or not (contents and contents.is_copied(each))
-                or contents.unranked(each)
-            ):
-                if problem := self._backups.refusal or self._failures.problem(
-                    each.id, PATIENCE_S, for_s=PATIENCE_S
-                ):
-                    raise ClusterUnavailableError(
-                        f"run {record.name!r} has ended and is saved on the cluster, but is not in the "
-                        f"backup: {problem}"
-                    )
-                raise NotYet
-
     def _sync(self, call: RequestId, request: messages.SyncBackup) -> None:
-        record, view = self._backups.record, self._backups.view
-        if record and request.holds_saves:
+        if self._backups.record and request.holds_saves:
             self._saves_held_until = self._outbox.now + SAVES_HELD_S
-        asked = self._syncs.setdefault(call, {id: version_of(gang) for id, gang in self._runs.all.items()})
-        lacking = self._unsynced(asked) if record and record.is_closed else []
-        for subject, what in lacking:
-            self._backups.hurry(subject)
-            problem = self._backups.refusal or self._failures.problem(subject, SILENCE_S, SYNC_PATIENCE_S)
-            if problem := problem or (self._awaited() if not view and self._state.cluster.doubt else None):
-                del self._syncs[call]
-                raise ClusterUnavailableError(f"the backup lacks {what}: {problem}")
-        if lacking:
-            raise NotYet
-        del self._syncs[call]
-        self._outbox.reply(call, self._backups.place)
-
-    def _unsynced(self, asked: dict[str, RunVersion]) -> list[tuple[str, str]]:
-        """Each with its subject in `Failures`."""
-        view, lacking = self._backups.view, []
-        for record in (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs)):
-            if record.id not in asked or not record.saved or record.restored:
-                continue
-            copy = view.contents.whole.get(record.id) if view else None
-            is_behind = not copy or copy.version < min(
-                asked[record.id], version_of(self._runs.all[record.id])
+        if self._backups.record and self._state.cluster.doubt:
+            raise ClusterUnavailableError(
+                f"the backup could not be checked: the controller is waiting for {self._awaited()}"
             )
-            if is_behind or (view and view.contents.unranked(record)):
-                lacking.append((record.id, f"step {record.saved.step} of run {record.name!r}"))
-        if self._backups.missing_keys(view) if view else self._state.keys.finished:
-            lacking.append((KEYS, "the keys of finished jobs"))
-        return lacking
-
-    def _await_keys(self, _: object) -> None:
-        if not self._backups.record or (
-            self._backups.view and not self._backups.missing_keys(self._backups.view)
-        ):
-            return
-        if (
-            not self._backups.record.is_closed
-            and self._backups.view
-            and not self._backups.view.claim.is_uncontested
-        ):
-            raise ClusterUnavailableError("this cluster only reads it until it begins or deletes a run")
-        if problem := self._backups.refusal or self._failures.problem(KEYS, SILENCE_S, for_s=KEYS_PATIENCE_S):
-            raise ClusterUnavailableError(problem)
-        raise NotYet
+        self._confirmations.confirm(call, request)
 
     def _begin_once(self, request: messages.BeginOnce) -> bool:
         job = self._state.jobs.current(request.caller).record
@@ -340,7 +272,7 @@ class BackupService:
                 raise NotYet
 
     def _uncopied(self, view: View) -> list[RunRecord]:
-        wanted = (each for runs in by_name(self._runs.all).values() for each in wanted_of(runs))
+        wanted = (each for records in self._backups.wanted().values() for each in records)
         return [
             each
             for each in wanted

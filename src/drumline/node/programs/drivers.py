@@ -144,17 +144,15 @@ class Drivers:
 
     async def _run_process(self, order: DriverOrder, driver: _Driver, python: str) -> int | None:
         caller, program, log_path = order.caller, order.program, self._log_of(order.caller)
-        unpacked = self._folder.scratch_of(caller.job) / f"program.{caller.attempt}"
+        unpacked = program_files.copy_in(self._folder.scratch_of(caller.job), caller.attempt)
         async with asyncio.timeout(HUNG_DISK_S):
             await disk.off_loop(program_log.begin, log_path, set(map(self._log_of, self._assigned)))
         archive = await read_part(self._pool, order.holders, program.artifact, program.artifact.root)
         if digest := sealed_variables.key_digest_in(variables := program.variables):
             key = await read_part(self._pool, order.holders, program.artifact, digest)
             variables = sealed_variables.unseal(variables, key)
-        own = as_variables(program.libraries) | path_for(python) if program.libraries else {}
-        files = await asyncio.wait_for(
-            disk.off_loop(program_files.unpack, archive, unpacked), LONGEST_UNPACKING_S
-        )
+        own = as_variables(program.libraries) | path_for(python, variables) if program.libraries else {}
+        await asyncio.wait_for(disk.off_loop(program_files.unpack, archive, unpacked), LONGEST_UNPACKING_S)
         await self._wards.prepare()
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, unpacked, True)
@@ -189,7 +187,7 @@ class Drivers:
             handed.close()
             self.running[caller.job] += 1
             code = _reported_code(await driver.process.ended)
-            if not await self._keep_saved_files(caller, unpacked, files, theirs) and code == 0:
+            if not await self._keep_saved_files(caller, unpacked, theirs) and code == 0:
                 code = 1
             self.running -= Counter([caller.job])
             self.on_done()
@@ -197,9 +195,7 @@ class Drivers:
         await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)
         return code
 
-    async def _keep_saved_files(
-        self, caller: Caller, copy: Path, files: program_files.Unpacked, output: int
-    ) -> bool:
+    async def _keep_saved_files(self, caller: Caller, copy: Path, output: int) -> bool:
         """Returns whether none is lost. It tells the program's output what became of them."""
         target = self._folder.outputs / self._log_of(caller).stem
         words, is_safe = (
@@ -207,7 +203,7 @@ class Drivers:
             True,
         )
         try:
-            keeping = disk.off_loop(program_files.keep_saved, copy, files, target)
+            keeping = disk.off_loop(program_files.keep_saved, copy, target)
             if not (kept := await asyncio.wait_for(keeping, LONGEST_UNPACKING_S)):
                 return True
             words += f" are kept in {kept}\n"

@@ -1,0 +1,121 @@
+"""Requests that ask whether something is in the backup. One function says what it lacks, for all of them."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from drumline.control.backup.backups import KEYS, Backups, View
+from drumline.control.backup.contents import version_of
+from drumline.control.backup.failures import PATIENCE_S, SILENCE_S, SYNC_PATIENCE_S
+from drumline.control.effects import NotYet, RequestId
+from drumline.control.schema import RunRecord
+from drumline.control.state import ClusterState
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol.backup_messages import AwaitBackup, AwaitKeys, RunVersion, SyncBackup
+
+Request = SyncBackup | AwaitBackup | AwaitKeys
+
+
+@dataclass(frozen=True)
+class _Question:
+    request: Request
+    asked_at: float
+    listing: int  # The number of the first that begins after it.
+    versions: dict[str, RunVersion]  # How far each run had come.
+
+
+class _Lack(NamedTuple):
+    subject: str  # In `Failures`.
+    what: str
+    hopeless: str | None = None  # Why it cannot be copied.
+
+
+class Confirmations:
+    """Holds each request until a listing that began after it shows nothing lacking, or copying has failed."""
+
+    def __init__(self, state: ClusterState, backups: Backups) -> None:
+        self._state, self._outbox, self._runs, self._backups = state, state.outbox, state.runs, backups
+        self._questions: dict[RequestId, _Question] = {}
+
+    def confirm(self, call: RequestId, request: Request) -> None:
+        backups = self._backups
+        if backups.record and not (isinstance(request, AwaitBackup) and not self._run_of(request)):
+            question = self._questions.pop(call, None) or _Question(
+                request,
+                self._outbox.now,
+                backups.ask_for_listing(),
+                {id: version_of(gang) for id, gang in self._runs.all.items()},
+            )
+            lacking = list(self._lacking(question))
+            for lack in lacking:
+                self._check(question, lack)
+                backups.hurry(lack.subject)
+            if lacking:
+                self._questions[call] = question
+                raise NotYet
+        self._outbox.reply(call, backups.place if isinstance(request, SyncBackup) else None)
+
+    def _lacking(self, question: _Question) -> Iterator[_Lack]:
+        backups, view = self._backups, self._backups.view
+        is_known = bool(
+            view
+            and backups.listings >= question.listing
+            and not (backups.refusal or view.claim.absence or next(backups.first_orders(view), None))
+        )
+        for record in self._runs_meant(question):
+            if not (view and self._has_run(view, record, question)):
+                step = f"step {record.saved.step} of " if record.saved else ""
+                is_lost = is_known and record.saved and record.restored and not backups.has_holders(record)
+                why = (
+                    "its copy is missing or damaged, and no live node holds it. Put the copy back, or give "
+                    f"the run up with `drumline checkpoints delete {record.id}`"
+                )
+                yield _Lack(record.id, f"lacks {step}run {record.name!r}", why if is_lost else None)
+        has_keys = not (backups.missing_keys(view) if view else self._state.keys.finished)
+        if not has_keys and not isinstance(question.request, AwaitBackup):
+            yield _Lack(KEYS, "lacks the keys of finished jobs")
+        if not is_known:
+            yield _Lack("", "could not be checked")
+
+    def _runs_meant(self, question: _Question) -> list[RunRecord]:
+        request = question.request
+        if isinstance(request, SyncBackup):
+            wanted = [each for records in self._backups.wanted().values() for each in records]
+            return [each for each in wanted if each.saved and (each.id in question.versions or each.restored)]
+        if isinstance(request, AwaitKeys) or not (record := self._run_of(request)):
+            return []
+        wanted = self._backups.wanted()[record.name or ""]
+        # Newer runs may have taken its place already.
+        return [record] if record in wanted else [each for each in wanted if each.state == "finished"]
+
+    def _run_of(self, request: AwaitBackup) -> RunRecord | None:
+        for gang in self._runs.of_job(request.job):
+            if gang.record.index == request.index:
+                record = self._runs.get(gang.checkpoint_owner).record
+                return None if record.name is None or record.deleted else record
+        return None
+
+    def _has_run(self, view: View, record: RunRecord, question: _Question) -> bool:
+        contents = view.contents
+        if not (copy := contents.whole.get(record.id)):
+            return contents.was_replaced_by_owner(record)
+        asked = question.versions.get(record.id)
+        is_recent = contents.is_copied(record) or (asked is not None and copy.version >= asked)
+        return is_recent and not contents.unranked(record)
+
+    def _check(self, question: _Question, lack: _Lack) -> None:
+        """Only what has gone wrong since the question counts, as the operator may just have mended it."""
+        backups, request = self._backups, question.request
+        run = self._run_of(request) if isinstance(request, AwaitBackup) else None
+        silence_s, patience_s = (PATIENCE_S, PATIENCE_S) if run else (SILENCE_S, SYNC_PATIENCE_S)
+        if problem := (
+            lack.hopeless
+            or (backups.listings >= question.listing and backups.refusal)
+            or backups.failures.problem(
+                lack.subject, silence_s, patience_s, within_s=self._outbox.now - question.asked_at
+            )
+        ):
+            what = f"the backup {lack.what}"
+            if run:
+                what = f"run {run.name!r} has ended and is saved on the cluster, but is not in the backup"
+            raise ClusterUnavailableError(f"{what}: {problem}")

@@ -1,0 +1,101 @@
+"""Whichever command confirms a backup, and whichever file has just gone, a new cluster has everything."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from drumline.backup.places import place_at
+from drumline.launch import ports
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
+# Each is done to the copy of a run of its own.
+HARMS = [
+    ("pack-0", "remove"),
+    ("pack-0", "cut"),
+    ("/run-", "remove"),
+    ("/run-", "cut"),
+    ("completed/", "remove"),
+]
+NIGHT = f"""
+    import numpy as np
+    import drumline as dl
+
+    def fit(gang):
+        gang.track(number=np.array([number]))
+        for epoch in gang.epochs(1):
+            gang.all_reduce(np.ones(1))
+
+    for number in range({len(HARMS)}):
+        dl.train(fit, workers=1, name=f"model{{number}}")
+"""
+LOAD = f"""
+    import drumline as dl
+    print(*(dl.load_checkpoint(f"model{{number}}").state["number"][0] for number in range({len(HARMS)})))
+"""
+
+
+def harm(place):
+    paths = [
+        f"{top}/{name}" for top in ("runs", "completed", "keys", "clusters") for name in place.sizes(top)
+    ]
+    for run, (part, how) in enumerate(HARMS, 1):
+        (path,) = (each for each in paths if f"/r{run}." in each and ".ended." in each and part in each)
+        place.delete(path) if how == "remove" else place.write(path, place.read(path)[:-1])
+    for path in (each for each in paths if each.startswith(("keys", "clusters"))):
+        place.delete(path)
+
+
+@pytest.mark.parametrize("command", ["backup sync", "down", "SIGTERM"])
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+def test_a_confirmation_first_mends_each_kind_of_file(
+    make_cluster, tmp_path, s3_store, monkeypatch, kind, command
+):
+    def start():
+        cluster = make_cluster(up=False)
+        cluster.env |= variables
+        return cluster.up(nodes=2, slots=2, backup=url)
+
+    options = s3_store.options(aws_access_key_id="made-up-id", aws_secret_access_key="made-up-secret")
+    for name, value in (variables := {name.upper(): value for name, value in options.items()}).items():
+        monkeypatch.setenv(name, value)
+    url = "s3://bucket/models" if kind == "s3" else str(tmp_path / "backup")
+    old = start()
+    old.cli("submit", "--key=night", night := old.write(NIGHT))
+    old.cli("backup", "sync")
+    harm(place_at(url))
+    if command == "SIGTERM":
+        os.kill(leader := old.pid("c0"), signal.SIGTERM)
+        wait_for(lambda: not is_running(leader), "the leader's end")
+    else:
+        old.cli(*command.split())
+    if command == "backup sync":
+        old.kill("c0")
+
+    new = start()
+    assert new.run(LOAD).stdout == "0 1 2 3 4\n"
+    assert "has finished" in new.cli("submit", "--key=night", night).stderr
+
+
+def test_down_fails_if_no_leader_could_look_at_the_backup(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
+    cluster.kill("c0")
+    done = cluster.cli("down", check=False)
+    assert done.returncode == 1 and "the backup may lack" in done.stderr
+    assert not list(cluster.dir.glob("run/*.pid"))
+
+
+def test_a_leader_that_stops_without_its_backup_exits_with_1(make_cluster, tmp_path):
+    c, (address,) = make_cluster(up=False), ports.choose_addresses(1)
+    c.env |= {"DRUMLINE_TOKEN": "a made-up token that is long enough", "DRUMLINE_ADDRESS": address}
+    c.cli("backup", "init", backup := tmp_path / "backup")
+    with ports.claim([address]):
+        leader = c.start_cli("controller", "--dir=c", f"--address={address}", f"--backup={backup}")
+        wait_for(lambda: not c.cli("backup", "sync", check=False).returncode, "the controller")
+    shutil.rmtree(backup)
+    os.kill(c.status()["controllers"][0]["pid"], signal.SIGTERM)
+    assert leader.wait(check=False).returncode == 1
