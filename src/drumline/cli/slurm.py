@@ -199,7 +199,7 @@ def _temporary(
             for path in saved:
                 path.rename(Path(kept, path.name))
             note(f"drumline: the files saved in the program's copy are now in {host}:{kept}")
-        if any(node.glob(f"{CHECKPOINT_FOLDER}/r*")) and not may_lose_checkpoints():
+        if any(node.glob(f"{CHECKPOINT_FOLDER}/*.bundle")) and not may_lose_checkpoints():
             note(
                 f"drumline: {host}:{folder} is kept, since the backup may lack its checkpoints. To recover "
                 f"them, run this there: drumline checkpoints salvage {shlex.quote(str(node))}"
