@@ -195,7 +195,7 @@ def test_a_clean_stop_leaves_the_newest_saved_step_in_the_backup(make_cluster, t
     if how == "SIGTERM":
         os.killpg(pid := old.pid("c0"), signal.SIGTERM)
         wait_for(lambda: not is_running(pid), "the controller to end")
-    old.down()
+    assert old.cli("down", check=False).returncode == (how == "SIGTERM")  # No leader is left to look.
     old.cli("up", "--backup=")
     [saved], [restored] = old.status()["gangs"], make_cluster(backup=backup).status()["gangs"]
     assert restored["saved_step"] == saved["saved_step"] > copied

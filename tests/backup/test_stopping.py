@@ -86,7 +86,7 @@ def test_down_fails_if_no_leader_could_look_at_the_backup(make_cluster, tmp_path
     cluster.kill("c0")
     done = cluster.cli("down", check=False)
     assert done.returncode == 1 and "the backup may lack" in done.stderr
-    assert not list(cluster.dir.glob("run/*.pid"))
+    assert not is_running(cluster.pid("n0"))
 
 
 def test_a_leader_that_stops_without_its_backup_exits_with_1(make_cluster, tmp_path):
