@@ -48,3 +48,15 @@ def test_a_single_column_keeps_its_nulls(tmp_path, values, split_bytes):
     by_pandas = write(tmp_path / "b.csv", rows.to_pandas().to_csv(index=False))
     assert read(dl.read_csv(by_pandas), split_bytes).height == rows.height
     assert_frame_equal(read(dl.read_csv(path, has_header=False, empty_rows="skip")), rows.drop_nulls())
+
+
+@pytest.mark.parametrize("eol", ["\n", "\r\n"])
+@pytest.mark.parametrize(
+    "values",
+    [["cat", "dog", "cat"], [1, 2, 1], ["a;b", "c;d", "a;b"], ["a,b", "c"], [None, "a", "a"]],
+    ids=str,
+)
+def test_an_empty_name_is_the_header_of_one_column(tmp_path, values, eol):
+    (rows := pl.Series(values).to_frame()).write_csv(path := tmp_path / "a.csv", line_terminator=eol)
+    assert_frame_equal(read(dl.read_csv(path)), rows)
+    assert_frame_equal(read(dl.read_csv([path, path]), 5), pl.concat([rows, rows]))

@@ -204,6 +204,21 @@ def test_a_sort_beside_materialized_keys_keeps_both_the_keys_whole_and_the_order
     assert rows.materialize().sort("id").drop("user").map_batches(lambda frame: frame).head(1)[0, 0] == 0
 
 
+SORTS = {
+    "plain": lambda rows: rows.sort("id"),
+    "limit": lambda rows: rows.sort("id").limit(10**9),
+    "right side": lambda rows: dl.range(20_000).select(user="id").join(rows, on="user").sort("id"),
+    "by the keys": lambda rows: rows.sort("user", "id").with_columns(id="user"),
+}
+
+
+@pytest.mark.parametrize("sort", SORTS)
+def test_a_function_keeps_a_sort_that_follows_a_repartition(sort):
+    ordered = SORTS[sort](events().repartition(by="user"))
+    assert ordered.map_batches(lambda frame: frame).collect()["id"].is_sorted()
+    assert ordered.map_batches(distinct("user")).collect()["user"].sum() == 20_000
+
+
 def test_sides_that_were_repartitioned_by_other_keys_both_keep_them_whole():
     both = events().repartition(by="user").join(events().repartition(by="item"), on="id")
     assert both.map_batches(distinct("user", "item_right")).collect().sum().row(0) == (20_000, 50)

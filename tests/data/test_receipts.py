@@ -15,8 +15,9 @@ import pytest
 
 import drumline as dl
 from drumline.data import publish
-from drumline.data.io import receipts, staging
+from drumline.data.io import late_copies, receipts, staging
 from drumline.data.io.destination import Destination
+from drumline.data.io.slips import Slip
 from drumline.data.io.storage import File
 from drumline.data.io.written_names import WriteId
 from tests.data.test_commits import Table
@@ -104,9 +105,70 @@ def test_a_marker_that_lands_after_its_write_shuts_nothing(s3_store, in_s3):
 def test_files_that_were_put_back_on_purpose_are_no_strays():
     old, new = (receipts.Receipt(number, "s3://b/t", 1, WriteId(f"a{number}", 0)) for number in (1, 2))
     stored = [File(f"s3://b/t/{each.name}", 0, 0) for each in (old, new)]
-    path = f"s3://b/t/day=1/{old.write.part(0, 1, 1)}"
-    assert receipts.strays([File(path, 1, 60 * 10**9)], stored) == {path}
-    assert not receipts.strays([File(path, 1, receipts.LATEST_LANDING_NS)], stored)
+    path, live = (f"s3://b/t/day=1/{each.write.part(0, 1, 1)}" for each in (old, new))
+    slips = [Slip("s3://b/t/day=1", new.write, 1, old.write)]
+
+    def strays(landed_ns):
+        return late_copies.find([File(path, 1, landed_ns), File(live, 1, 0)], [], stored, slips)
+
+    assert strays(60 * 10**9) == ({path}, set())
+    assert strays(late_copies.LATEST_LANDING_NS) == (set(), set())
+
+
+def days(**ids):
+    return dl.from_polars(pl.DataFrame({"day": list(ids), "id": list(ids.values())}))
+
+
+def objects_in(store, source, target=None):
+    found = {key: data for key, data in store.objects.items() if key.startswith(source)}
+    return {(target or source) + key.removeprefix(source): data for key, data in found.items()}
+
+
+def remove(store, text):
+    store.objects = {key: data for key, data in store.objects.items() if text not in key}
+
+
+@pytest.mark.parametrize("is_of_0_6", [False, True])
+def test_a_folder_inside_a_table_is_read_and_compacted(s3_store, in_s3, is_of_0_6):
+    for _ in range(2):
+        in_s3.write(days(a=1), overwrite=True)
+    in_s3.write(days(b=2), "/2027-01-09")
+    if is_of_0_6:
+        remove(s3_store, ".drumline-slip-")
+    assert in_s3.ids() == [1, 2]
+    in_s3.write(dl.read_parquet("s3://b/t", storage_options=s3_store.options()), overwrite=True)
+    assert in_s3.ids() == [1, 2]
+
+
+@pytest.mark.parametrize("removed", ["t/day=b/", "t/day=b/part-"])
+@pytest.mark.parametrize("source", ["backup", "backup's rows", "scratch"])
+def test_a_partition_that_was_replaced_by_hand_is_read(s3_store, in_s3, removed, source):
+    in_s3.write(days(a=1, b=2), partition_by="day")
+    in_s3.write(days(b=2).drop("day"), "-scratch")
+    copies = {
+        "backup": objects_in(s3_store, "t/day=b/"),
+        "backup's rows": objects_in(s3_store, "t/day=b/part-"),
+        "scratch": objects_in(s3_store, "t-scratch/", "t/day=b/"),
+    }
+    in_s3.write(days(a=1, b=-1), partition_by="day", overwrite=True)
+    remove(s3_store, removed)
+    s3_store.objects |= copies[source]
+    assert in_s3.ids() == [1, 2]
+
+
+@pytest.mark.parametrize("doubt", ["emptied", "of 0.6.0", "replaced twice"])
+def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, doubt):
+    in_s3.write(days(a=1), partition_by="day")
+    [(key, data)] = in_s3.parts().items()
+    for _ in range(1 + (doubt == "replaced twice")):
+        in_s3.write(days(b=2) if doubt == "emptied" else days(a=2), partition_by="day", overwrite=True)
+    if doubt == "of 0.6.0":
+        remove(s3_store, ".drumline-slip-")
+    s3_store.objects[key] = data
+    with pytest.raises(dl.InputError, match=f"{key} .* rename"):
+        in_s3.ids()
+    s3_store.objects["t/day=a/restored.parquet"] = s3_store.objects.pop(key)
+    assert in_s3.ids() == [1, 2]
 
 
 def test_a_store_that_ignores_conditions_is_refused(s3_store, in_s3):

@@ -23,7 +23,9 @@ from polars.testing import assert_frame_equal
 import drumline as dl
 from drumline.data.io.destination import Destination
 from drumline.data.io.s3_client import S3Client
+from drumline.data.io.slips import slip_at
 from drumline.data.io.source import Tally
+from drumline.data.io.written_names import written_by
 from drumline.launch.ports import choose_addresses
 from drumline.rpc.sockets import split_address
 from tests.data import paused_writer
@@ -200,7 +202,9 @@ def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):
 def written_ids(s3, folder):
     bucket, prefix = f"{folder}/".split("/", 1)
     files = s3.client.list_objects_v2(Bucket=bucket, Prefix=prefix, Delimiter="/")["Contents"]
-    assert all(file["Key"].startswith((f"{prefix}part-", f"{prefix}.drumline-receipt-")) for file in files)
+    keys = [file["Key"] for file in files if not file["Key"].startswith(f"{prefix}.drumline-receipt-")]
+    [write] = {slip.write if (slip := slip_at(key)) else written_by(key) for key in keys}
+    assert write
     return dl.read_parquet(f"s3://{folder}", storage_options=s3.options()).collect()["id"].to_list()
 
 

@@ -232,7 +232,8 @@ def test_a_grant_of_one_prefix_is_enough_to_write_overwrite_and_read(s3, connect
     dl.range(10, 2).write_parquet(url, overwrite=True, **options)
     assert dl.read_parquet(url, **options).collect()["id"].to_list() == list(range(10))
     others = [key for key in s3.objects if not key.startswith(("in/", f"{folder}/part-"))]
-    assert [key.startswith(f"{folder}/.drumline-receipt-") for key in others] == [True, True]
+    kinds = sorted(key.removeprefix(f"{folder}/.drumline-").partition("-")[0] for key in others)
+    assert kinds == ["receipt", "receipt", "slip"]
     with pytest.raises(dl.Error, match="AccessDenied"):
         dl.range(10).write_parquet("s3://b/teams/other", **options)
 

@@ -16,7 +16,7 @@ pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
 
 @pytest.mark.parametrize("log", LOGS)
-@pytest.mark.parametrize("target", [".", "table", "table/data", "table/data/day=1", "link"])
+@pytest.mark.parametrize("target", [".", "table", "table/data", "table/data/day=1", "table/7f/new", "link"])
 def test_another_formats_table_is_not_overwritten(tmp_path, log, target):
     write(tmp_path / "table" / log, "{}")
     pl.DataFrame({"n": [1]}).write_parquet(live := tmp_path / "table/data/day=1/a.parquet", mkdir=True)
@@ -29,10 +29,74 @@ def test_another_formats_table_is_not_overwritten(tmp_path, log, target):
 
 def test_a_delta_table_in_s3_is_not_overwritten(s3_store):
     s3_store.objects |= (table := {"t/_delta_log/0.json": b"{}", "t/day=1/a.parquet": b"PAR1"})
-    for target in "t", "t/day=1":
+    for target in "t", "t/day=1", "t/scores/new":
         with pytest.raises(dl.PlanError, match="Delta Lake"):
             dl.range(5).write_parquet(f"s3://b/{target}", overwrite=True, storage_options=s3_store.options())
     assert s3_store.objects == table
+
+
+@pytest.mark.parametrize("log", LOGS)
+@pytest.mark.parametrize("source", ["table/7f", "table/7f/*.parquet", "links", "links/latest"])
+def test_no_folder_of_another_formats_table_is_read(tmp_path, log, source):
+    write(tmp_path / "table" / log, "{}")
+    pl.select(n=1).write_parquet(tmp_path / "table/7f/a.parquet", mkdir=True)
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/latest").symlink_to(tmp_path / "table/7f")
+    with pytest.raises(dl.InputError, match=f"table is .*{LOGS[log]}"):
+        dl.read_parquet(tmp_path / source)
+
+
+def by_day(days):
+    return dl.from_polars(pl.DataFrame({"day": days, "n": days}))
+
+
+@pytest.mark.parametrize("source", ["", "*/*.parquet", "**/*.parquet"])
+@pytest.mark.parametrize("is_written_alone", [False, True])
+def test_a_partition_that_has_lost_its_only_file_is_refused(tmp_path, source, is_written_alone):
+    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
+    if is_written_alone:
+        by_day([1]).drop("day").write_parquet(tmp_path / "day=1", overwrite=True)
+    next(tmp_path.glob("day=1/*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match="day=1 has none of the files"):
+        dl.read_parquet(tmp_path / source)
+    assert dl.read_parquet(tmp_path / "day=[02]").count() == 2
+    shutil.rmtree(tmp_path / "day=1")
+    assert dl.read_parquet(tmp_path / source).count() == 2
+
+
+def test_so_is_one_in_s3(s3_store):
+    options = {"storage_options": s3_store.options()}
+    by_day(range(3)).write_parquet("s3://b/t", partition_by="day", **options)
+    s3_store.objects = {key: data for key, data in s3_store.objects.items() if "day=1/part-" not in key}
+    for source in "t", "t/*/part-*":
+        with pytest.raises(dl.InputError, match="day=1 has none of the files"):
+            dl.read_parquet(f"s3://b/{source}", **options)
+
+
+def test_so_is_one_of_0_6_0(tmp_path):
+    for days in range(4), range(3):
+        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
+    for slip in tmp_path.glob("*/.drumline-*"):
+        slip.unlink()
+    assert dl.read_parquet(tmp_path).count() == 3
+    next(tmp_path.glob("day=1/*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match="day=1 is empty"):
+        dl.read_parquet(tmp_path)
+
+
+def test_a_partition_may_be_dropped_beside_one_that_an_overwrite_emptied(tmp_path):
+    for days in range(4), range(3):
+        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
+    shutil.rmtree(tmp_path / "day=0")
+    next(tmp_path.glob("day=1/*.parquet")).rename(tmp_path / "day=1/mended.parquet")
+    assert dl.read_parquet(tmp_path).count() == 2
+
+
+def test_a_whole_copy_of_a_table_that_has_shrunk_is_read(tmp_path):
+    for days in range(5), range(3):
+        by_day(days).write_parquet(tmp_path / "table", partition_by="day", overwrite=True)
+    by_day([2]).drop("day").write_parquet(tmp_path / "table/day=2", overwrite=True)
+    assert dl.read_parquet(shutil.copytree(tmp_path / "table", tmp_path / "copy")).count() == 3
 
 
 @pytest.mark.parametrize("source", ["", "*.parquet", "part-0000*"])

@@ -109,7 +109,7 @@ def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str
         changes += (
             ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
             f"queries, run it with {DATASET_VERSION_VARIABLE}=1; for 0.2.0, with 2; for 0.3.0, with 3; "
-            "for 0.4.0, with 4; for 0.5.0, with 5"
+            "for 0.4.0, with 4; for 0.5.0, with 5; for 0.6.0, with 6"
         )
         if _is_old(record, request):
             changes += f". {MISREAD_ADVICE}"

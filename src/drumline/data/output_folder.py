@@ -5,14 +5,16 @@ import functools
 import os
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
-from drumline.data.io.folders import is_leftover, is_partition, may_lie_in_a_table, table_with_log
+from drumline.data.io.enclosing import Enclosing, table_with_log
+from drumline.data.io.folders import is_leftover, is_partition
 from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
+from drumline.data.io.slips import slip_at
 from drumline.data.io.staging import (
     CLOSING,
     OPEN,
@@ -53,6 +55,7 @@ class Folder:
                 raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
         self._real = functools.cache(os.path.realpath)
         self.before: list[Entry] = []
+        self._slips: list[Entry] = []
         self.receipts: list[Receipt] = []  # Oldest first, with those of its table and its partitions.
         self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
 
@@ -61,7 +64,7 @@ class Folder:
         return self.url if self.destination.s3 else self._real(self.url)
 
     def entries(self) -> list[Entry]:
-        return [entry for entry in self._with_receipts() if not receipt_at(entry.path)]
+        return [entry for entry in self._with_receipts() if not _is_record(entry)]
 
     def _with_receipts(self) -> list[Entry]:
         entries = self.destination.entries(self.path, recursive=True)
@@ -78,8 +81,9 @@ class Folder:
                 raise OSError(f"the write that left {marker} must be completed first: {error}") from None
         entries = self._with_receipts() if markers else entries
         early = markers_where(functools.partial(is_uncommitted, self.destination), (e.path for e in entries))
-        self.before = [entry for entry in entries if not receipt_at(entry.path) and entry.path not in early]
-        found = (receipt_at(entry.path) for entry in [*entries, *self._above(is_partition)])
+        self.before = [entry for entry in entries if not _is_record(entry) and entry.path not in early]
+        self._slips = [entry for entry in entries if slip_at(entry.path)]
+        found = (receipt_at(entry.path) for entry in [*entries, *self._above()])
         self.receipts = sorted({each.write: each for each in found if each}.values())
 
     def has_rows(self) -> bool:
@@ -116,7 +120,7 @@ class Folder:
             for entry in self.destination.entries(self.path, recursive=True)
             if (at := entry.path.find(f"/{STAGING}", len(self.path))) >= 0 and "/" in entry.path[at + 1 :]
         }
-        above = (each.path for each in self._above(is_partition))
+        above = (each.path for each in self._above())
         found |= {path for path in above if os.path.basename(path).startswith(STAGING)}
         return [Staging(self.destination, path) for path in sorted(found)]
 
@@ -140,20 +144,19 @@ class Folder:
                 f"write_parquet: {self.name} already has files. Pass overwrite=True to replace them."
             )
         self._refuse_rows_that_stay(self.before)
-        return old
+        return [*old, *self._slips]
 
     def _refuse_table_formats(self, entries: Iterable[Entry]) -> None:
         """Their logs would name deleted files, and none of the new ones."""
         folders = {os.path.dirname(entry.path) for entry in entries}
         logs = {each for folder in folders for each in self._up_to_this(folder)}
-        logs |= {each.path for each in self._above(may_lie_in_a_table) if each.is_folder}
-        for log in sorted(logs):
-            if table := table_with_log(os.path.basename(log), functools.partial(self._paths_in, log)):
-                raise PlanError(
-                    f"write_parquet: {os.path.dirname(log)} is {table[0]}, as {log} shows, and a write to "
-                    f"{self.name} would damage it. Nothing was written. Write to another folder, and load "
-                    "that with the table's own library."
-                )
+        inside = filter(None, (table_with_log(log, self._paths_in) for log in sorted(logs)))
+        if table := next(inside, None) or Enclosing(self.destination.s3).table(self.path):
+            raise PlanError(
+                f"write_parquet: {table.folder} is {table.kind}, as {table.log} shows, and a write to "
+                f"{self.name} would damage it. Nothing was written. Write to another folder, and load "
+                "that with the table's own library."
+            )
 
     def _up_to_this(self, folder: str) -> Iterator[str]:
         while len(folder) > len(self.path):
@@ -163,11 +166,11 @@ class Folder:
     def _paths_in(self, folder: str) -> list[str]:
         return [entry.path for entry in self.destination.entries(folder)]
 
-    def _above(self, is_part_of_parent: Callable[[str], bool]) -> Iterator[Entry]:
-        """What lies in the folders above, as far as the user may list them. A link may lead into a table."""
+    def _above(self) -> Iterator[Entry]:
+        """What lies in the tables of which this is a partition, by a link too, if the user may list them."""
         for folder in dict.fromkeys([self.path, self.path if self.destination.s3 else self._real(self.path)]):
             with contextlib.suppress(PermissionError, BadKeysError):
-                while is_part_of_parent(os.path.basename(folder)) and "/" in folder:
+                while is_partition(os.path.basename(folder)) and "/" in folder:
                     yield from self.destination.entries(folder := os.path.dirname(folder))
 
     def _refuse_rows_that_stay(self, entries: Iterable[Entry]) -> None:
@@ -208,6 +211,10 @@ class Folder:
             if isinstance(error, Error):
                 raise
             raise Error(f"write_parquet: {self.name}: {error}") from None
+
+
+def _is_record(entry: Entry) -> bool:
+    return bool(receipt_at(entry.path) or slip_at(entry.path))
 
 
 def _parquet_files(entries: Iterable[Entry]) -> list[Entry]:

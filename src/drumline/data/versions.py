@@ -16,6 +16,7 @@ class Version(IntEnum):
     V0_4 = 4
     V0_5 = 5
     V0_6 = 6
+    V0_7 = 7
 
     @property
     def is_old(self) -> bool:
@@ -126,6 +127,11 @@ class Version(IntEnum):
     def splits_lazily(self) -> bool:
         """Whether a shuffle by key plans its reducers from the first pass alone."""
         return self >= Version.V0_6
+
+    @property
+    def keeps_sorts_for_functions(self) -> bool:
+        """Whether sorted rows reach a function in order, though an earlier repartition wants keys whole."""
+        return self >= Version.V0_7
 
 
 CURRENT = max(Version)

@@ -126,6 +126,8 @@ class HeaderOptions:
             if self._fits(first, other, expected):
                 return other, 0
         records = syntax.split(text.ahead(syntax, max(BUFFER_BYTES, 2 * len(first))), 2 * TITLE_LINES)[above:]
+        if _is_empty_name(first, syntax) and all(len(cells(each, syntax)) <= 1 for each in records):
+            return syntax, 0
         sniffed = csv_layout.sniff_separator(records, syntax) if finds_separator else None
         for tried in (sniffed, syntax) if sniffed else (syntax,):
             rows = [cells(record, tried) for record in records]
@@ -148,6 +150,11 @@ class HeaderOptions:
         if self.has_header is False:
             return len(names) == len(expected) or len(expected) == 1
         return {*spelled_as(names, expected)} >= {*expected}
+
+
+def _is_empty_name(record: bytes, syntax: CsvSyntax) -> bool:
+    """Libraries quote a lone empty name, so that it is no blank line."""
+    return bool(syntax.quote) and record.rstrip(b"\r\n") == (syntax.quote or b"") * 2
 
 
 def _is_one_column(

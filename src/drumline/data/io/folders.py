@@ -3,14 +3,17 @@
 import contextlib
 import re
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 from fnmatch import translate
-from functools import partial
 from posixpath import basename, splitext
 from typing import Literal
 
-from drumline.data.io.receipts import RECEIPT, strays
-from drumline.data.io.s3 import S3Storage
+from drumline.data.io import late_copies
+from drumline.data.io.enclosing import Enclosing, LoggedTable, table_with_log
+from drumline.data.io.late_copies import LateCopies
+from drumline.data.io.receipts import RECEIPT, is_within
+from drumline.data.io.s3 import S3Storage, blamed
+from drumline.data.io.slips import Slip, slip_at
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, marked_by
 from drumline.errors import InputError
@@ -38,13 +41,6 @@ _WRITERS_OWN = re.compile(
     re.VERBOSE | re.IGNORECASE,
 )
 _NUMBER_OR_DATE = re.compile("[0-9-]+|__HIVE_DEFAULT_PARTITION__")
-# By the folder that holds a table's log: what it is, and how to get at its rows.
-_TABLES = {
-    "_delta_log": ("a Delta Lake table", "Read it with dl.read_delta"),
-    ".hoodie": ("a Hudi table", "Export it with Spark or the hudi package"),
-    "_spark_metadata": ("the output of a Spark stream", "Export it with Spark"),
-    "metadata": ("an Iceberg table", "Read it with dl.read_iceberg"),
-}
 _SIGNS = ".", "_", "metadata", MARKER  # How the names begin that say what state a folder is in.
 
 
@@ -85,18 +81,6 @@ def is_partition(name: str) -> bool:
     return "=" in name[1:] and not name.startswith(".")
 
 
-def table_with_log(name: str, names_in_it: Callable[[], Iterable[str]]) -> tuple[str, str] | None:
-    """The kind of table that keeps its log in a folder of this name, and how to get at its rows."""
-    if name == "metadata" and not any(".metadata.json" in each for each in names_in_it()):
-        return None
-    return _TABLES.get(name)
-
-
-def may_lie_in_a_table(name: str) -> bool:
-    """Whether a folder is a partition, or Iceberg's `data`."""
-    return "=" in name or name == "data"
-
-
 class FolderSearch:
     """One look at a storage, in which no folder is listed twice."""
 
@@ -106,8 +90,11 @@ class FolderSearch:
         self._narrowed: dict[str, dict[str, Contents]] = defaultdict(dict)  # By how the names begin.
         self.parts: set[File] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
         self.receipts: set[File] = set()  # Likewise.
+        self.slips: set[Slip] = set()  # Likewise.
         self.markers: list[str] = []  # Of unfinished writes, likewise.
         self.stagings: list[str] = []  # Likewise.
+        self._searched: set[str] = set()  # The folders whose own files were asked for.
+        self._enclosing = Enclosing(storage.client if isinstance(storage, S3Storage) else None)
         self._takes_doubtful = self._met_doubtful = False
 
     def find(self, folder: str, pattern: list[str], leftovers: Leftovers) -> list[File]:
@@ -143,6 +130,7 @@ class FolderSearch:
     def below(self, folder: str) -> list[File]:
         files, pending = [], [folder]
         while pending:
+            self._searched.add(pending[-1])
             found = self._list(pending.pop(), is_tree_wanted=True)
             files += [file for file in found.files if self._takes(file.path)]
             pending += [path for path in found.folders if self._takes(path, found.folders)]
@@ -160,6 +148,8 @@ class FolderSearch:
         def matches(path: str) -> bool:
             return fits(basename(path)) is not None and (wants_leftovers or self._takes(path))
 
+        if not rest:
+            self._searched.add(folder)
         start = WILDCARD.split(part)[0]
         # A write's files are counted, so all or none of them are listed.
         start = PART if start.startswith(PART) else start
@@ -176,23 +166,39 @@ class FolderSearch:
     def refuse_tables(self, files: Iterable[File], root: str, leftovers: Leftovers) -> None:
         """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
         checked: set[str] = set()
-        for folder in sorted({_parent(file.path) for file in files}):
+        folders = sorted({_parent(file.path) for file in files})
+        for folder in folders if self._storage.is_local else [root]:  # Any local one may be a link.
+            with blamed(folder):
+                table = self._enclosing.table(folder)
+            if table and not is_within(folder, table.log):
+                _refuse_table(table)
+        for folder in folders:
             while folder not in checked and (is_partition(name := basename(folder)) or not is_leftover(name)):
                 checked.add(folder)
                 self._note_writes(signs := self._signs_in(folder))
-                self._refuse_table(folder, signs)
+                for log in signs.folders:
+                    _refuse_table(table_with_log(log, self._paths_in))
                 if leftovers != "skip":
                     self._refuse_unfinished_job(folder, signs)
                 # The search may have begun inside the table.
-                if len(folder) <= len(root) and not may_lie_in_a_table(name):
+                if len(folder) <= len(root) and "=" not in name:
                     break
                 if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
                     break
 
-    def strays(self) -> set[str]:
-        """The parts and markers that S3 has put in a table after their writes were over."""
-        markers = (File(path, 0, 0) for path in self.markers)
-        return set() if self._storage.is_local else strays([*self.parts, *markers], self.receipts)
+    def late_copies(self) -> LateCopies:
+        if self._storage.is_local:
+            return LateCopies(set(), set())
+        return late_copies.find(self.parts, self.markers, self.receipts, self.slips)
+
+    def empty_partitions(self) -> list[str]:
+        """Those that were searched, and hold at most leftovers. Their slips and receipts are noted."""
+        partitions = sorted(each for each in self._searched if is_partition(basename(each)))
+        bare = (each for each in partitions if _is_empty(self._signs_in(each)))
+        empty = [each for each in bare if _is_empty(self._list_if_allowed(each))]
+        for folder in empty:
+            self._note_writes(self._signs_in(folder))
+        return empty
 
     def note_writes_to(self, folder: str) -> None:
         """Or to a table of which it is a partition. The search has found no file there."""
@@ -203,16 +209,9 @@ class FolderSearch:
     def _note_writes(self, contents: Contents) -> None:
         self.parts |= {file for file in contents.files if is_part(file.path)}
         self.receipts |= {file for file in contents.files if basename(file.path).startswith(RECEIPT)}
+        self.slips |= {slip for file in contents.files if (slip := slip_at(file.path))}
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
         self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
-
-    def _refuse_table(self, folder: str, signs: Contents) -> None:
-        for log in signs.folders:
-            if table := table_with_log(name := basename(log), partial(self._paths_in, log)):
-                raise InputError(
-                    f"{folder} is {table[0]}, as its folder {name} shows. Not all of its files hold live "
-                    f"rows. {table[1]}."
-                )
 
     def _refuse_unfinished_job(self, folder: str, signs: Contents) -> None:
         """Spark and Hadoop move a job's files out of `_temporary`, and then write `_SUCCESS`."""
@@ -259,6 +258,18 @@ class FolderSearch:
         if folder not in self._listed:
             self._listed |= self._storage.list(folder, is_tree_wanted)
         return self._listed[folder]
+
+
+def _refuse_table(table: LoggedTable | None) -> None:
+    if table:
+        raise InputError(
+            f"{table.folder} is {table.kind}, as its folder {basename(table.log)} shows. Not all of its "
+            f"files hold live rows. {table.advice}."
+        )
+
+
+def _is_empty(contents: Contents) -> bool:
+    return not contents.folders and all(is_leftover(basename(file.path)) for file in contents.files)
 
 
 def _parent(path: str) -> str:

@@ -14,9 +14,9 @@ from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_partition
 from drumline.data.io.included import as_found, as_pinned, may_name_included
 from drumline.data.io.local import LocalStorage
+from drumline.data.io.lost_partitions import lost_partitions
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
 from drumline.data.io.program_files import check_names
-from drumline.data.io.receipts import broken_copies, is_within
 from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.source import Split
@@ -101,7 +101,7 @@ class Listing:
                 if any(self._finish_write(finish_committed, path) for path in search.stagings):
                     continue
                 raise InputError(*error.args) from None
-            strays = search.strays()
+            strays, doubtful = search.late_copies()
             void = strays | self._early_markers(set(search.markers) - strays, search.parts)
             files = [file for file in files if file.path not in void or file.path in self.named]
             doubts: object = (markers := [path for path in search.markers if path not in void])
@@ -116,12 +116,18 @@ class Listing:
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 # So may a folder whose marker was listed before its write's receipt.
                 parts = incomplete_writes(file.path for file in files if roots)
-                doubts = (parts or strays or not files) and (parts, strays)
+                lost = next(
+                    lost_partitions(search, files, roots.intersection(self.named) if parts else ()), ""
+                )
+                complaint = lost or _on_doubtful(doubtful - set(self.named), files)
+                doubts = (parts or strays or complaint or not files) and (parts, strays, complaint)
                 if not doubts:
                     return files, roots
                 if doubts == last:
-                    self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in strays})
-                    self._refuse_broken_copies(files, roots, search.receipts)
+                    late = strays | doubtful
+                    self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in late})
+                    if complaint:
+                        raise InputError(complaint)
                     if not files:
                         raise InputError(f"{self.named[0]}: no such file.")
                     return files, roots
@@ -150,13 +156,6 @@ class Listing:
                 f"{lacking}, so it lacks rows. Copy or write the table again. To read only the files "
                 "that are left, pass a list of them."
             )
-
-    def _refuse_broken_copies(self, files: list[File], roots: set[str], receipts: set[File]) -> None:
-        """A glob, or the name of a partition, asks only for what is there."""
-        folders = roots.intersection(self.named)
-        of_whole_tables = (each for each in receipts if any(is_within(each.path, root) for root in folders))
-        if complaint := next(broken_copies(files, of_whole_tables), None):
-            raise InputError(complaint)
 
     def _finish_write(self, finish: Callable[[Destination, str], bool | None], path: str) -> bool | None:
         destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)
@@ -228,6 +227,14 @@ def _without_write_of(markers: list[str], files: list[File]) -> list[File] | Non
     if len(writes := set(map(marked_by, markers))) > 1:
         return None
     return [file for file in files if (marked_by(file.path) or written_by(file.path)) not in writes]
+
+
+def _on_doubtful(doubtful: set[str], files: list[File]) -> str:
+    path = min((file.path for file in files if file.path in doubtful), default="")
+    return path and (
+        f"{path} seems to be of a write that has since been replaced. S3 may have stored it late, and then "
+        "you should delete it. If it is there on purpose, rename it, for example to restored.parquet."
+    )
 
 
 def _unfinished(marker: str, advice: str) -> InputError:

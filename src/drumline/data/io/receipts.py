@@ -5,19 +5,14 @@ It says everything in its name, since Polars reads any file in a folder that has
 
 import os
 import re
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
-from posixpath import dirname
 from typing import NamedTuple
 
 import xxhash
 
-from drumline.data.io.storage import File, Inode
-from drumline.data.io.written_names import WriteId, marked_by, written_by
+from drumline.data.io.written_names import WriteId
 
 RECEIPT = ".drumline-receipt-"
 KEPT_RECEIPTS = 32  # The newest of a folder. A job also keeps all its own while it writes there.
-LATEST_LANDING_NS = 3600 * 10**9  # A file that comes later than this was put there on purpose.
 _NAME = re.compile(rf"(.*)/{re.escape(RECEIPT)}(\d+)-(\d+)-(\d+)-(\w+)(?:-(\d+)-(\w+))?(?:\.(\d+)\.(\w+))?")
 
 
@@ -76,44 +71,5 @@ def home_of(place: int | str) -> str:
     return xxhash.xxh32_hexdigest(os.fsencode(str(place)))
 
 
-def broken_copies(files: Collection[File], receipts: Iterable[File]) -> Iterator[str]:
-    """Says of each copy of a table that has too few partitions how many. The original's may be dropped."""
-    for file in sorted(receipts):
-        if not (receipt := receipt_at(file.path)) or not (wanted := receipt.spread.partitions):
-            continue
-        table = receipt.folder
-        if receipt.spread.home != home_of(file.version.number if isinstance(file.version, Inode) else table):
-            present = {dirname(each.path) for each in files if is_within(each.path, table)}
-            if len(present) < wanted:
-                yield (
-                    f"{table} is a copy that has {len(present):,} of the table's {wanted:,} partitions. Copy "
-                    f"it again. If the others were dropped on purpose, read {table}/* instead."
-                )
-
-
 def is_within(path: str, folder: str) -> bool:
     return f"{path}/".startswith(f"{folder}/")
-
-
-def strays(files: Iterable[File], receipts: Collection[File]) -> set[str]:
-    """What S3 has copied after its write was over: a marker, or a part that a later write has replaced.
-
-    A client that hears nothing repeats its request, and nothing cancels the first.
-    """
-    known = {each.write: (each, file.modified_ns) for file in receipts if (each := receipt_at(file.path))}
-    newest = defaultdict[str, int](int)
-    for each, _ in known.values():
-        newest[each.folder] = max(newest[each.folder], each.number)
-
-    def is_stray(file: File) -> bool:
-        if (write := marked_by(file.path) or written_by(file.path)) not in known:
-            return False
-        assert write
-        (own, made_ns), folder = known[write], dirname(file.path)
-        if marked_by(file.path):
-            return True
-        while "/" in folder and newest.get(folder, 0) <= own.number:
-            folder = dirname(folder)
-        return "/" in folder and file.modified_ns < made_ns + LATEST_LANDING_NS
-
-    return {file.path for file in files if is_stray(file)} if known else set()

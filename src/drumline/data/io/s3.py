@@ -23,7 +23,7 @@ class S3Storage:
         self.client = S3Client(options)
 
     def find(self, path: str) -> File | None:
-        with _blamed(path):
+        with blamed(path):
             try:
                 return self.client.find(path)
             except BadKeysError:
@@ -40,7 +40,7 @@ class S3Storage:
                 add(path.rpartition("/")[0]).folders.append(path)
             return tree[path]
 
-        with _blamed(folder):
+        with blamed(folder):
             for item in self.client.list(folder, recursive=is_tree_wanted):
                 if isinstance(item, str):
                     tree[folder].folders.append(item)
@@ -51,7 +51,7 @@ class S3Storage:
 
     def list_starting(self, folder: str, starts: Collection[str]) -> Contents:
         """The folder's own files and folders whose names begin with one of these texts."""
-        with _blamed(folder), ThreadPoolExecutor(len(starts)) as threads:
+        with blamed(folder), ThreadPoolExecutor(len(starts)) as threads:
             pages = threads.map(lambda start: [*self.client.list(folder, False, start)], starts)
             items = dict.fromkeys(chain.from_iterable(pages))
         return Contents(
@@ -65,7 +65,7 @@ class S3Storage:
 
     def read(self, file: File, span: range) -> bytes:
         """Each reply says which object it came from, so no range of another version is ever used."""
-        with _blamed(file.path):
+        with blamed(file.path):
             try:
                 data, now = self.client.read(file.path, span)
             except NotFoundError:
@@ -89,7 +89,7 @@ class S3Storage:
 
 
 @contextmanager
-def _blamed(path: str) -> Iterator[None]:
+def blamed(path: str) -> Iterator[None]:
     """Raises no `OSError`, which the formats would take for a damaged file."""
     try:
         yield

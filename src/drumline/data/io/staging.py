@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.receipts import receipt_at
+from drumline.data.io.slips import slip_at
 from drumline.data.io.storage import absolute_path
 from drumline.data.io.written_names import STAGING, is_part, marked_by, written_by
 from drumline.durable import Versioned
@@ -30,6 +31,7 @@ CLOSING = "closing"  # The writer is about to look for rivals, and then to commi
 VERDICT = "verdict/plan.json"
 STAGED_RECEIPT = "receipt"
 STAGED_MARKER = "marker-"
+STAGED_SLIP = "slip-"
 LONGEST_WAIT_S = 10.0  # For a reader, while another process is moving a write's files in.
 _WATCHED_S = 1.0
 _REFUSAL = b"null"
@@ -42,7 +44,7 @@ class CommitPlan(Struct, frozen=True):
 
     version: int
     markers: dict[str, str]  # By staged name. They keep all readers out while the table is a mixture.
-    parts: dict[str, str]  # Likewise.
+    parts: dict[str, str]  # Likewise, with the slips.
     old: dict[str, str]  # Each with its `stamp_of`.
     receipt: str = ""  # It enters once the table has only the new rows. Format 1 had none.
     old_receipts: list[str] = []
@@ -59,7 +61,7 @@ class CommitPlan(Struct, frozen=True):
 
 def stamp_of(entry: Entry) -> str:
     """Tells a file from a later one of its name. Our own names are never used again, and need none."""
-    return "" if is_part(entry.path) else str(entry.version)
+    return "" if is_part(entry.path) or slip_at(entry.path) else str(entry.version)
 
 
 Moves = list[tuple[str, str]]  # Sources and targets.

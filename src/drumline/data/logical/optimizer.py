@@ -129,6 +129,10 @@ def _lower(plan: Plan, version: Version) -> Plan:
                 return replace(node, version=version)
             case nodes.WithRowIndex() | ByPlace() if order_depends_on_sizes(node):
                 return node.with_inputs(set_apart(node.inputs[0]))
+            case nodes.MapBatches(inputs=(rows,), follows_sort=True) if version.keeps_sorts_for_functions:
+                # Only one block keeps all keys whole, and the order too.
+                is_repeat = isinstance(rows, nodes.Repartition) and rows.is_repeat
+                return node.with_inputs(nodes.Repartition(rows.inputs if is_repeat else (rows,), 1, ()))
             case nodes.MapBatches(regroups=(partitions, by)) if version.feeds_functions_whole:
                 return node.with_inputs(nodes.Repartition(node.inputs, partitions, by))
             case Totals() | GroupWindow() if version.has_one_value:

@@ -211,6 +211,7 @@ class MapBatches(Plan):
     # The `partitions` and `by` of a repartition that the optimiser puts before it. They follow from the plan.
     regroups: tuple[int | None, tuple[str, ...]] | None = None
     memory: int = 0  # In bytes, for each executor. It changes no row.
+    follows_sort: bool = False  # It needs whole keys, and regrouping would undo the sort.
 
     operator = "map_batches"
 
@@ -226,6 +227,7 @@ class Repartition(Plan):
 
     partitions: int | None
     by: tuple[str, ...]
+    is_repeat: bool = False  # Of an earlier one, for the function that follows. The user did not write it.
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         frames[0].select(self.by).collect_schema()

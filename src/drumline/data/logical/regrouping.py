@@ -29,7 +29,7 @@ def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
     """Builds the function's node. If a step since `repartition(by=)` cut the frames anew, it is repeated."""
     if not (moved := [each for each in pending_groupings(plan) if each.is_recut]):
         return node((plan,))
-    first = moved[0]
+    first, node = moved[0], partial(node, follows_sort=_has_sorted_rows(plan))
     if first.is_in_plan:
         if first.by is None:
             raise PlanError(
@@ -37,11 +37,24 @@ def map_batches(plan: Plan, node: Callable[..., nodes.MapBatches]) -> Plan:
                 "repartition(by=), and its keys are no longer columns. Put repartition(by=) just before "
                 "map_batches."
             )
-        plan = nodes.Repartition((plan,), first.partitions, first.by)
+        plan = nodes.Repartition((plan,), first.partitions, first.by, is_repeat=True)
     has_rivals = any(other.by is not None and not set(other.by) >= set(first.by or ()) for other in moved)
     if first.by is None or has_rivals or (first.is_stored and first.is_sorted):
         return node((plan,), regroups=(1, ()))  # Only one block keeps all keys whole, and the order too.
     return node((plan,), regroups=None if first.is_in_plan else (first.partitions, first.by))
+
+
+def _has_sorted_rows(plan: Plan) -> bool:
+    pending, seen = [plan], set[Plan]()
+    while pending:
+        node = pending.pop()
+        was_sorted = isinstance(node, Materialized) and node.result.properties.sorted_by
+        if was_sorted or isinstance(node, nodes.Sort):
+            return True
+        if node not in seen and not isinstance(node, nodes.Join):
+            seen.add(node)
+            pending += _carriers(node)
+    return False
 
 
 def pending_groupings(plan: Plan) -> tuple[Grouping, ...]:

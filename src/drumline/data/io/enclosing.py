@@ -1,0 +1,78 @@
+"""The folders that enclose a folder, and the tables of other formats among them."""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from posixpath import basename, dirname
+from typing import NamedTuple
+
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE, S3Client
+from drumline.data.io.s3_errors import BadKeysError
+
+# By the folder that holds a table's log: what it is, and how to get at its rows.
+_TABLES = {
+    "_delta_log": ("a Delta Lake table", "Read it with dl.read_delta"),
+    ".hoodie": ("a Hudi table", "Export it with Spark or the hudi package"),
+    "_spark_metadata": ("the output of a Spark stream", "Export it with Spark"),
+    "metadata": ("an Iceberg table", "Read it with dl.read_iceberg"),
+}
+
+
+class LoggedTable(NamedTuple):
+    log: str
+    kind: str
+    advice: str
+
+    @property
+    def folder(self) -> str:
+        return dirname(self.log)
+
+
+def table_with_log(log: str, names_in: Callable[[str], Iterable[str]]) -> LoggedTable | None:
+    """The table that keeps its log in this folder, which exists."""
+    if (name := basename(log)) not in _TABLES:
+        return None
+    if name == "metadata" and not any(".metadata.json" in each for each in names_in(log)):
+        return None
+    return LoggedTable(log, *_TABLES[name])
+
+
+def upwards(folder: str) -> Iterator[str]:
+    """The folder and each one above it, as far as its bucket. A disk's root is the empty text."""
+    while True:
+        yield folder
+        folder, has_parent, _ = folder.rpartition("/")
+        if not has_parent or folder.endswith(":/"):
+            return
+
+
+class Enclosing:
+    """One look, as far as the user has the right. Logs are asked for by name, since a folder may be huge."""
+
+    def __init__(self, s3: S3Client | None) -> None:
+        self._s3, self._plain = s3, set[str]()
+
+    def folders(self, folder: str) -> list[str]:
+        """With the folder itself. A link may lead into a table, or out of one."""
+        real = folder if self._s3 else os.path.realpath(folder or "/")
+        return list(dict.fromkeys([*upwards(folder), *upwards(real)]))
+
+    def table(self, folder: str) -> LoggedTable | None:
+        unseen = [each for each in self.folders(folder) if each not in self._plain]
+        logs = [f"{each}/{name}" for each in unseen for name in _TABLES]
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+            table = next(filter(None, (threads.map if self._s3 else map)(self._table_at, logs)), None)
+        self._plain.update(() if table else unseen)
+        return table
+
+    def _table_at(self, log: str) -> LoggedTable | None:
+        with contextlib.suppress(PermissionError, BadKeysError):
+            if any(self._names_in(log)) if self._s3 else os.path.isdir(log):
+                return table_with_log(log, self._names_in)
+        return None
+
+    def _names_in(self, folder: str) -> Iterable[str]:
+        if not self._s3:
+            return os.listdir(folder)
+        return (each if isinstance(each, str) else each.path for each in self._s3.list(folder, False))

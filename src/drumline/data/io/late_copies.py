@@ -1,0 +1,70 @@
+"""What S3 has copied into a table after the write that asked for it was over.
+
+A client that hears nothing repeats its request, and nothing cancels the first.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from posixpath import dirname
+from typing import NamedTuple
+
+from drumline.data.io.enclosing import upwards
+from drumline.data.io.receipts import receipt_at
+from drumline.data.io.slips import Slip
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import WriteId, marked_by, written_by
+
+LATEST_LANDING_NS = 3600 * 10**9  # A file that comes later than this was put there on purpose.
+
+
+class LateCopies(NamedTuple):
+    certain: set[str]
+    doubtful: set[str]  # They may as well have been restored by hand.
+
+
+class _Made(NamedTuple):
+    number: int
+    at_ns: int
+    write: WriteId
+
+
+def find(
+    parts: Collection[File], markers: Iterable[str], receipts: Iterable[File], slips: Collection[Slip]
+) -> LateCopies:
+    """A part is certainly late only beside all the files that, by a slip, have replaced it."""
+    made, in_folder = dict[WriteId | None, _Made](), defaultdict[str, list[_Made]](list)
+    for file in receipts:
+        if receipt := receipt_at(file.path):
+            made[receipt.write] = _Made(receipt.number, file.modified_ns, receipt.write)
+            in_folder[receipt.folder].append(made[receipt.write])
+    counts = Counter((dirname(part.path), written_by(part.path)) for part in parts)
+    successors = {(slip.folder, slip.replaced): slip for slip in slips}
+    vouched = {(slip.folder, slip.write) for slip in slips}
+
+    def may_be_replaced(part: File, own: _Made) -> bool:
+        """Release 0.6.0 left no slips, and each write takes out those of the one before."""
+        folder = dirname(part.path)
+        return any(
+            own.at_ns <= other.at_ns
+            if counts[folder, other.write]
+            else own.at_ns < min(other.at_ns, part.modified_ns)
+            for above in upwards(folder)
+            for other in in_folder[above]
+            if other.number > own.number
+        )
+
+    found = LateCopies({path for path in markers if marked_by(path) in made}, set())
+    for part in parts:
+        own = made.get(written_by(part.path))
+        if not own or part.modified_ns >= own.at_ns + LATEST_LANDING_NS:
+            continue
+        place = dirname(part.path), own.write
+        if not (slip := successors.get(place)):
+            if place not in vouched and may_be_replaced(part, own):
+                found.doubtful.add(part.path)
+        elif not slip.parts:
+            if place not in vouched:
+                found.doubtful.add(part.path)
+        elif counts[slip.folder, slip.write] == slip.parts:
+            (found.doubtful if place in vouched else found.certain).add(part.path)
+    return found
