@@ -22,6 +22,7 @@ _SYS_PIDFD_OPEN = 434  # The same on x86-64 and Arm.
 _SYS_STATX = {"x86_64": 332, "aarch64": 291}
 _AT_EMPTY_PATH, _STATX_BTIME = 0x1000, 0x800
 _MFD_CLOEXEC = 1
+_F_OFD_GETLK, _F_OFD_SETLK, _FLOCK = 36, 37, struct.Struct("hhqqi4x")
 _SIGEV_SIGNAL, _TIMER_ABSTIME = 0, 1
 # Libraries of arithmetic choose their code by the maker and by these, of x86-64 and then of Arm.
 _VECTOR_UNITS = ("avx", "fma", "avx2", "avx512f", "avx512_bf16", "amx_tile", "asimd", "sve", "sve2", "bf16")
@@ -43,6 +44,16 @@ def pidfd_open(pid: int) -> int:
 
 def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def lock_byte(fd: int, offset: int) -> None:
+    """Until no process has this open file or a mapping of it. The byte may lie past the file's end."""
+    fcntl.fcntl(fd, _F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0))
+
+
+def is_byte_locked(fd: int, offset: int) -> bool:
+    found = fcntl.fcntl(fd, _F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0))
+    return bool(_FLOCK.unpack(found)[0] != fcntl.F_UNLCK)
 
 
 def birth_ns(fd: int) -> int:

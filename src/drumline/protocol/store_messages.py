@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from drumline.errors import Error
 from drumline.protocol.types import Caller
-from drumline.rpc.frames import ConnectionLostError, FencedError, Request
+from drumline.rpc.frames import ConnectionLostError, Request
 
 T = TypeVar("T")
 
@@ -54,8 +54,8 @@ class OwnNodeError(ConnectionLostError):
     """A store's client cannot reach that store's node. For a worker, that is its own."""
 
 
-class ClientGoneError(FencedError):
-    """The connection that owned a client's pins has closed, so it must open the store again."""
+class ClientGoneError(OwnNodeError):
+    """The node does not know this client: it has started again, or the client's attempt is over."""
 
 
 class ObjectInfo(Struct, array_like=True, frozen=True):
@@ -130,11 +130,10 @@ class LostSource(Request[bool], id=618):
     failures: int  # Of this read, in a row.
 
 
-# From a `Store` client. Its handles last until it releases them or its first connection closes.
+# From a `Store` client. It chooses its id and its handles, so it can release one whose answer was lost.
 
 
 class Arena(Struct):
-    client: int
     path: str  # Opens the arena on the node's host...
     label: str  # ...if the link's target holds this.
 
@@ -146,23 +145,36 @@ class Place(Struct, array_like=True):
     file: str | None  # None for the arena.
 
 
-class OpenStore(Request[Arena], id=605):
+class FindArena(Request[Arena], id=619):
+    pass
+
+
+class OpenStore(Request[list[int]], id=605):
+    """Sent again after a reset. Returns the client's handles."""
+
     caller: Caller
+    client: int
+    label: str  # Of the arena that it found. Empty once it has been opened: then the node must know it.
+    maps: bool  # Then it has locked the byte of its id there.
 
 
 class Reserve(Request[Place | None], id=606):
     """None if `memory_only` and there is no room."""
 
     client: int
+    handle: int
     size: int
     keep: Keep
     memory_only: bool
 
 
 class Seal(Request[ObjectInfo], id=607):
+    """Releases the handle. Safe to repeat."""
+
     client: int
     handle: int
     name: str
+    size: int
 
 
 class Annotate(Request[None], id=608):
@@ -179,23 +191,26 @@ class Pin(Request[Place], id=609):
     """
 
     client: int
+    handle: int
     name: str
     sources: list[str]
     keep: Keep
 
 
-class PinInMemory(Request[tuple[int, list[tuple[int, int, int]]]], id=625):
+class PinInMemory(Request[list[tuple[int, int, int]]], id=625):
     """Pins those of the objects that are in the arena, all under one handle.
 
-    Returns that handle, and for each such object its position in `names`, its offset and its size.
+    Returns for each such object its position in `names`, its offset and its size.
     """
 
     client: int
+    handle: int
     names: list[str]
 
 
 class Gather(Request[Place], id=610):
     client: int
+    handle: int
     ranges: list[Range]
     is_ahead: bool  # The client will begin another before it needs this one, so there is no hurry.
     kept: list[int] = []  # The indexes of ranges that it will ask for again.

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from drumline.errors import Error
 from drumline.rpc import tls
-from drumline.rpc.frames import ConnectionLostError
+from drumline.rpc.frames import lost
 from drumline.rpc.handshake import Handshake, WrongKeyError, as_caller, as_server, encrypts
 from drumline.rpc.sockets import listen, new_socket, receive_exactly, scatter_async, split_address, tune
 
@@ -23,7 +23,7 @@ HANDSHAKES_AT_ONCE = 16  # So that a crowd of callers does not keep an event loo
 
 def _unreachable(address: str, error: BaseException) -> BaseException:
     if isinstance(error, OSError) and not isinstance(error, WrongKeyError):
-        return ConnectionLostError(f"cannot reach {address}: {str(error) or 'timed out'}")
+        return lost(error, f"cannot reach {address}: {str(error) or 'timed out'}")
     return error
 
 

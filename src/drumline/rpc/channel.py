@@ -7,7 +7,7 @@ from typing import Any, Self
 from drumline.errors import Error
 from drumline.rpc import frames
 from drumline.rpc.auth import DIAL_TIMEOUT_S, dial
-from drumline.rpc.frames import ConnectionLostError, Header, R, Request
+from drumline.rpc.frames import Header, R, Request
 from drumline.rpc.sockets import receive_frame
 
 
@@ -58,10 +58,10 @@ class Channel:
         try:
             self.sock.sendall(frame)
         except OSError as error:
-            raise ConnectionLostError(str(error)) from None
+            raise frames.lost(error, str(error)) from None
 
     def _read_frame(self) -> tuple[Header, bytearray]:
         try:
             return receive_frame(self.sock)
         except OSError as error:
-            raise ConnectionLostError(str(error)) from None
+            raise frames.lost(error, str(error)) from None

@@ -1,5 +1,6 @@
 """The frame format: a fixed header, then a MessagePack body typed by the request's class."""
 
+import errno
 import struct
 from collections.abc import Iterable
 from enum import IntEnum
@@ -15,6 +16,7 @@ R = TypeVar("R")
 
 HEADER = struct.Struct("<BIQI")
 MAX_BODY_BYTES = 256 * 2**20
+_RESET_ERRORS = errno.ECONNRESET, errno.ECONNABORTED, errno.EPIPE, errno.ENOTCONN
 
 
 class _WithWireId(msgspec.StructMeta):
@@ -35,6 +37,15 @@ class Request(msgspec.Struct, Generic[R], metaclass=_WithWireId, id=0):
 
 class ConnectionLostError(Error, ConnectionError):
     """The peer is unreachable, hung up, or broke the protocol. A request may or may not have run."""
+
+
+class ResetError(ConnectionLostError):
+    """The peer took the connection, which then ended. Unlike a refusal or silence, that shows no loss."""
+
+
+def lost(error: OSError, words: str) -> ConnectionLostError:
+    is_reset = isinstance(error, ResetError) or error.errno in _RESET_ERRORS
+    return (ResetError if is_reset else ConnectionLostError)(words)
 
 
 class FencedError(Error):

@@ -4,6 +4,24 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
+from typing import TypeVar
+
+from drumline.rpc.frames import ResetError
+
+T = TypeVar("T")
+
+# Of one exchange, in a row. A proxy whose server has died takes connections and drops them for ever.
+MOST_RESETS, RESET_PAUSE_S = 200, 0.05
+
+
+def outlasting_resets(exchange: Callable[[], T]) -> T:
+    """It must connect anew after a failure, and be safe to repeat."""
+    for _ in range(MOST_RESETS):
+        try:
+            return exchange()
+        except ResetError:
+            time.sleep(RESET_PAUSE_S)
+    return exchange()
 
 
 def attempts(timeout_s: float, pause_s: float) -> Iterator[None]:

@@ -13,7 +13,7 @@ from itertools import islice
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from drumline.rpc.frames import HEADER, ConnectionLostError, Header, parse_header
+from drumline.rpc.frames import HEADER, Header, ResetError, parse_header
 
 MAX_WRITE_BUFFERS = 1024  # In one system call.
 TURN_BYTES = 4 * 2**20  # After this much, a transfer that never has to wait lets the event loop run.
@@ -121,7 +121,7 @@ async def refuses(address: str, timeout_s: float) -> bool:
 def receive_into(sock: socket.socket, target: memoryview) -> None:
     while target:
         if not (count := sock.recv_into(target)):
-            raise ConnectionLostError("the peer closed the connection")
+            raise ResetError("the peer closed the connection")
         target = target[count:]
 
 
@@ -162,7 +162,7 @@ async def _transfer(
             await _until_ready(sock, silence_s, is_sending)
             continue
         if not count and not is_sending:
-            raise ConnectionLostError("the peer closed the connection")
+            raise ResetError("the peer closed the connection")
         drop_written(rest, count)
         if (turn := turn + count) > TURN_BYTES:
             await asyncio.sleep(0)

@@ -2,12 +2,11 @@
 
 import contextlib
 import copy
-import mmap
 import os
 import socket
 import time
 import weakref
-from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias
 
@@ -18,19 +17,19 @@ from drumline.protocol import store_messages as m
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.channel import Channel
-from drumline.rpc.frames import ConnectionLostError, R, Request
+from drumline.rpc.frames import ConnectionLostError, R, Request, ResetError
 from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
 from drumline.storage import spill_files
 from drumline.storage.buckets import HEAD_BYTES, Read
 from drumline.storage.object_forks import keep_for_children
+from drumline.storage.object_pins import OPEN_TIMEOUT_S, Pins, with_own_node
 from drumline.storage.object_reader import InPlace, ObjectReader
 from drumline.storage.parcels import pack
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
 Buffer: TypeAlias = Any
 
-OPEN_TIMEOUT_S = 15.0  # `close` cannot interrupt a connection that is still being made.
 CHECK_AGAIN_S = 1.0
 REMOTE_CHUNK_BYTES = 4 * 2**20
 MAX_MAPPED_READS = 4  # Each costs a call to the node and a lasting pin, so more parcels are copied.
@@ -42,42 +41,12 @@ def _as_bytes(buffer: Buffer) -> memoryview:
     return view.cast("B") if view.nbytes else memoryview(b"")
 
 
-@contextlib.contextmanager
-def _dialling() -> Iterator[None]:
-    try:
-        yield
-    except ConnectionLostError as error:
-        raise m.OwnNodeError(str(error)) from None
-
-
-class _Pins:
-    """The connection that owns this process's pins. Views keep it open after their store is closed."""
-
-    def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
-        with _dialling():
-            self._channel, self._pid = Channel.open(node.address, key, OPEN_TIMEOUT_S), os.getpid()
-        weakref.finalize(self, self._channel.close).atexit = False
-        self._channel.sock.settimeout(OPEN_TIMEOUT_S)
-        arena = self._channel.call(m.OpenStore(caller))
-        self._channel.sock.settimeout(None)
-        self.client, self.arena_fd = arena.client, None
-        with contextlib.suppress(OSError):
-            if arena.label in os.readlink(arena.path):
-                self.arena_fd = os.open(arena.path, os.O_RDWR)
-                weakref.finalize(self, os.close, self.arena_fd).atexit = False
-                self.arena = mmap.mmap(self.arena_fd, 0, prot=mmap.PROT_READ)
-
-    def release(self, handle: int) -> None:
-        if os.getpid() == self._pid:  # A forked child must not unpin what its parent reads.
-            with contextlib.suppress(ConnectionLostError):
-                self._channel.notify(m.Release(self.client, handle))
-
-
 class Gathering:
     """A read that the node performs while this process does something else."""
 
-    def __init__(self, store: "Store", channel: Channel, call_id: int) -> None:
-        self._store, self._channel, self._call_id = store, channel, call_id
+    def __init__(self, store: "Store", request_for: Callable[[int, int], m.Gather]) -> None:
+        self._store, self._request_for = store, request_for
+        with_own_node(self._begin)
         self._outcome: memoryview | Exception | None = None
 
     def fileno(self) -> int:
@@ -90,9 +59,7 @@ class Gathering:
     def result(self) -> memoryview:
         if self._outcome is None:
             try:
-                with self._store._using(self._channel):
-                    place = self._channel.finish(m.Gather, self._call_id)
-                self._outcome = self._store._view(place)
+                self._outcome = self._store._view(self._finish())
             except Error as error:  # Its channel is closed now, and cannot be asked again.
                 self._outcome = error.with_traceback(None)
             except BaseException:
@@ -106,18 +73,41 @@ class Gathering:
     def cancel(self) -> None:
         self._store._cancelled.append(self)
 
+    def _begin(self) -> None:
+        pins, self._channel = self._store._pins, self._store._channel()
+        self._handle = pins.new_handle()
+        try:
+            self._call_id = self._channel.begin(self._request_for(pins.client, self._handle))
+        except BaseException:
+            pins.release(self._handle)
+            self._store._busy.discard(self._channel)
+            self._channel.close()
+            raise
+
+    def _finish(self) -> m.Place:
+        store = self._store
+        try:
+            with store._using(self._channel), store._pins.asking_for(self._handle):
+                return self._channel.finish(m.Gather, self._call_id)
+        except ResetError:
+            if self in store._cancelled:
+                raise
+        return store._pin(self._request_for)[1]
+
 
 class Store(ObjectReader):
     """A process's one way to write and read objects. It owns the process's pins and its sockets to stores.
 
     It is blocking and thread-safe, and shares the arena if the node is on this host.
-    Calls raise `ConnectionLostError` once the node has gone or the store is closed.
+    A reset connection costs only time. Calls raise `ConnectionLostError` once
+    the node has gone or the store is closed.
     """
 
     def __init__(self, node: NodeInfo, key: bytes, caller: Caller) -> None:
         super().__init__(key)
         self.address, self._node, self._caller = node.store_address, node, caller
-        self._open_pins: _Pins | None = _Pins(node, key, caller)
+        self._open_pins: Pins | None = Pins(node.address, key, caller)
+        self._parents_pins: list[Pins] = []  # A child may have reused the numbers of their descriptors.
         self._idle = IdleSockets()
         self._busy: set[Channel] = set()
         self._cancelled: list[Gathering] = []
@@ -144,11 +134,15 @@ class Store(ObjectReader):
     def _try_to_put(self, name: str, views: list[memoryview], keep: Keep) -> ObjectInfo | None:
         pins, size = self._pins, sum(map(len, views))
         for memory_only in (False, True):
-            if (place := self._call(m.Reserve(pins.client, size, keep, memory_only))) is None:
+            handle, place = self._pin(partial(m.Reserve, size=size, keep=keep, memory_only=memory_only))
+            if place is None:
+                pins.forget(handle)
                 continue
             try:
                 if self._write(place, views):
-                    return self._call(m.Seal(pins.client, place.handle, name))
+                    info = self._call(m.Seal(pins.client, handle, name, size))
+                    pins.forget(handle)
+                    return info
             except BaseException:
                 pins.release(place.handle)
                 raise
@@ -172,15 +166,19 @@ class Store(ObjectReader):
 
     def annotate(self, name: str, note: bytes) -> None:
         """Leave a note on an object, for whoever lists it. Does not wait."""
-        with self._using(channel := self._channel()):
-            channel.notify(m.Annotate(name, note))
+
+        def send() -> None:
+            with self._using(channel := self._channel()):
+                channel.notify(m.Annotate(name, note))
+
+        with_own_node(send)
 
     def get(self, name: str, sources: Sequence[str] = (), keep: Keep = Keep.CACHED) -> memoryview:
         """Read in place, pinned until the view is collected, or copy from the disk.
 
         The node fetches a remote object once.
         """
-        return self._view(self._call(m.Pin(self._pins.client, name, list(sources), keep)))
+        return self._view(self._pin(partial(m.Pin, name=name, sources=list(sources), keep=keep))[1])
 
     def untouched_bytes(self) -> int:
         """How much of the arena takes no memory. 0 if that is not known."""
@@ -206,7 +204,7 @@ class Store(ObjectReader):
             pins.release(place.handle)
 
     def _pin_own(self, name: str) -> m.Place:
-        return self._call(m.Pin(self._pins.client, name, [], Keep.CACHED))
+        return self._pin(partial(m.Pin, name=name, sources=[], keep=Keep.CACHED))[1]
 
     def gather(
         self,
@@ -217,17 +215,12 @@ class Store(ObjectReader):
     ) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
-            self._cancelled.remove(gathering)
             with contextlib.suppress(Error):
                 gathering.result()
-        request = m.Gather(self._pins.client, list(ranges), is_ahead, list(kept), is_spare)
-        channel = self._channel()
-        try:
-            return Gathering(self, channel, channel.begin(request))
-        except BaseException:
-            self._busy.discard(channel)
-            channel.close()
-            raise
+            with contextlib.suppress(ValueError):  # The store has just been closed.
+                self._cancelled.remove(gathering)
+        fields = list(ranges), is_ahead, list(kept), is_spare
+        return Gathering(self, lambda client, handle: m.Gather(client, handle, *fields))
 
     def delete(self, names: Sequence[str]) -> None:
         """For a worker's own temporary objects. A driver deletes through its `ObjectCollector`."""
@@ -238,8 +231,7 @@ class Store(ObjectReader):
         with contextlib.suppress(ConnectionLostError):
             return Channel.open(self._node.address, self._key).close()
         time.sleep(CHECK_AGAIN_S)
-        with _dialling():
-            Channel.open(self._node.address, self._key).close()
+        with_own_node(lambda: Channel.open(self._node.address, self._key).close())
 
     def close(self) -> None:
         """Interrupt calls in other threads. Views that are still in use stay valid."""
@@ -252,14 +244,17 @@ class Store(ObjectReader):
         self._idle.close()
 
     @property
-    def _pins(self) -> _Pins:
+    def _pins(self) -> Pins:
         if (pins := self._open_pins) is None:
             raise ConnectionLostError(f"the store of node {self._node.id} is closed")
+        if pins.pid != os.getpid():  # A forked child is a client of its own.
+            self._parents_pins.append(pins)
+            self._open_pins = pins = Pins(self._node.address, self._key, self._caller)
         return pins
 
     def _channel(self) -> Channel:
-        with _dialling():
-            channel = self._idle.channel(self._node.address, self._key, OPEN_TIMEOUT_S)
+        _ = self._pins  # Raises if the store is closed, which ends the calls that `close` has interrupted.
+        channel = self._idle.channel(self._node.address, self._key, OPEN_TIMEOUT_S)
         self._busy.add(channel)
         return channel
 
@@ -276,7 +271,20 @@ class Store(ObjectReader):
             self._busy.discard(channel)
 
     def _call(self, request: Request[R]) -> R:
-        with _dialling(), self._using(channel := self._channel()):  # An idle socket fails only in use.
+        """It must be safe to repeat."""
+        return with_own_node(partial(self._call_once, request))
+
+    def _pin(self, request_for: Callable[[int, int], Request[R]]) -> tuple[int, R]:
+        """Returns the handle too. Each try has its own, which `request_for` gets after the client's id."""
+
+        def ask() -> tuple[int, R]:
+            with (pins := self._pins).asking_for(handle := pins.new_handle()):
+                return handle, self._call_once(request_for(pins.client, handle))
+
+        return with_own_node(ask)
+
+    def _call_once(self, request: Request[R]) -> R:
+        with self._using(channel := self._channel()):
             return channel.call(request)
 
     def _write(self, place: m.Place, views: list[memoryview]) -> bool:
@@ -314,7 +322,7 @@ class Store(ObjectReader):
             return
         arena = memoryview(pins.arena)
         for first in range(0, len(names), PINS_IN_A_CALL):
-            handle, places = self._call(m.PinInMemory(pins.client, names[first : first + PINS_IN_A_CALL]))
+            handle, places = self._pin(partial(m.PinInMemory, names=names[first : first + PINS_IN_A_CALL]))
             try:
                 for at, start, size in places:
                     yield first + at, arena[start : start + size], partial(copy, start, size)

@@ -63,7 +63,7 @@ def test_replicas_do_not_fill_a_tight_disk(nodes, monkeypatch, free_mb):
     for at in range(3):
         reader.store.put(f"j1/g/{at}", [DATA[:MB]], Keep.RECOVERY)
     reader.store.put("j1/g/own", [DATA[:MB]], Keep.ROWS)
-    place = reader.store._call(Reserve(reader.store._pins.client, MB, Keep.REREAD, True))
+    place = reader.store._call(Reserve(reader.store._pins.client, 0, MB, Keep.REREAD, True))
     assert (place is None, reader.service.spilled_bytes) == ((True, MB) if free_mb == 1 else (False, 2 * MB))
 
 

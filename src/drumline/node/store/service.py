@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import itertools
 import shutil
 from collections.abc import Awaitable, Callable, Collection
-from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -13,12 +11,11 @@ from drumline.errors import Error, OutOfSpaceError
 from drumline.node.disk import off_loop
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
+from drumline.node.store.clients import Client, Clients
 from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.lanes import Read
 from drumline.node.store.link import Link
-from drumline.node.store.pacing import Pace
-from drumline.node.store.range_copies import RangeCopies
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
@@ -37,21 +34,12 @@ SPARE_DISK = 1 / 4  # Times the store's size. With less of the disk free, member
 COPY_BYTES_PER_S, COPY_BYTES_PER_S_IN_GANG = 64 * 2**20, 16 * 2**20
 
 
-@dataclass
-class _Client:
-    caller: Caller
-    copies: RangeCopies
-    pinned: dict[int, Extent] = field(default_factory=dict)
-    pinned_together: dict[int, list[Extent]] = field(default_factory=dict)
-    pace: Pace = field(default_factory=Pace)
-
-
 def _receive_next(answer: Answer, _offset: int, target: memoryview) -> Awaitable[None]:
     return answer.fill([target])
 
 
 class StoreService:
-    """Owns the store and each client's pins, which end when that client's first connection closes."""
+    """Owns the store, and serves its clients' requests."""
 
     def __init__(
         self,
@@ -73,8 +61,7 @@ class StoreService:
         self._server = Server(
             gate, partial(serve_reader, self._catalog, self.link, self._await_arrival, self._is_training)
         )
-        self._clients: dict[int, _Client] = {}
-        self._ids = itertools.count(1)
+        self._clients = Clients(self._catalog, check_caller)
         self._arriving: dict[str, asyncio.Event] = {}
         self._fetch_began = asyncio.Event()
 
@@ -87,13 +74,14 @@ class StoreService:
         return self._space.budget.spilled_bytes
 
     def add_routes(self, routes: Routes) -> None:
-        routes.add(m.OpenStore, self._open)
+        routes.add(m.FindArena, lambda *_: m.Arena(self._space.arena_path, self._space.label))
+        routes.add(m.OpenStore, self._clients.open)
         routes.add(m.Reserve, self._reserve)
         routes.add(m.Seal, self._seal)
         routes.add(m.Pin, self._pin)
         routes.add(m.PinInMemory, self._pin_in_memory)
         routes.add(m.Gather, self._gather)
-        routes.add(m.Release, self._release)
+        routes.add(m.Release, lambda _, request: self._clients.release(request.client, request.handle))
         routes.add(m.WritePlace, self._write)
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
@@ -108,6 +96,7 @@ class StoreService:
 
     def keep_only_jobs(self, jobs: Collection[str]) -> None:
         self._catalog.keep_only_jobs(jobs)
+        self._clients.note_jobs(jobs)
 
     async def read_into(self, wanted: m.Range, target: memoryview) -> None:
         await self._fetcher.gather([wanted], target)
@@ -117,70 +106,45 @@ class StoreService:
         self._fetcher.close()
         self._space.close()
 
-    def _open(self, connection: Connection, request: m.OpenStore) -> m.Arena:
-        client = next(self._ids)
-        self._clients[client] = _Client(
-            request.caller, RangeCopies(self._catalog, f"{request.caller.job}/replicas-{client}")
-        )
-        connection.on_close(partial(self._forget_client, client))
-        return m.Arena(client, self._space.arena_path, self._space.label)
-
     def _is_training(self) -> bool:
-        return any(client.pace.is_stepping for client in self._clients.values())
+        return any(client.pace.is_stepping for client in self._clients)
 
-    def _client(self, id: int) -> _Client:
-        if id not in self._clients:
-            raise m.ClientGoneError("the store's client has gone")
-        return self._clients[id]
-
-    def _forget_client(self, client: int) -> None:
-        (gone := self._clients.pop(client)).copies.close()
-        for extent in itertools.chain(gone.pinned.values(), *gone.pinned_together.values()):
-            self._space.unpin(extent)
-
-    def _hand_over(self, connection: Connection, client: int, extent: Extent) -> m.Place:
-        """Pass one pin to the client, which may have gone while the extent was being filled."""
-        if connection.closed or client not in self._clients:
-            self._space.unpin(extent)
-            raise m.ClientGoneError("the store's client has gone")
-        self._clients[client].pinned[handle := next(self._ids)] = extent
+    def _hand_over(
+        self, connection: Connection, request: m.Reserve | m.Pin | m.Gather, extent: Extent
+    ) -> m.Place:
+        self._clients.hand_over(connection, request.client, handle := request.handle, [extent])
         if extent.on_disk:
             return m.Place(handle, extent.size, 0, self._space.file_of(extent))
         return m.Place(handle, extent.size, extent.offset or 0, None)
 
     async def _reserve(self, connection: Connection, request: m.Reserve) -> m.Place | None:
-        client = self._client(request.client)
+        client = self._clients[request.client]
         with self.shortages.waiting(client.caller.job):
             extent = await self._space.reserve(request.size, request.keep, request.memory_only)
         if extent is None:  # Only a producer whose disk has refused it asks for memory alone.
             self.shortages.refused(client.caller.job, request.size)
             return None
-        return self._hand_over(connection, request.client, extent)
+        return self._hand_over(connection, request, extent)
 
     def _seal(self, _: Connection, request: m.Seal) -> m.ObjectInfo:
-        client = self._client(request.client)
-        extent = client.pinned.pop(request.handle)
-        try:
-            self._check_caller(client.caller)
-            return self._catalog.add(m.ObjectInfo(request.name, extent.size, b""), extent)
-        finally:
-            self._space.unpin(extent)
+        client, info = self._clients[request.client], m.ObjectInfo(request.name, request.size, b"")
+        self._check_caller(client.caller)
+        if request.handle in client.pinned:
+            info = self._catalog.add(info, *client.pinned[request.handle])
+            self._clients.release(client.id, request.handle)
+        elif extent := self._catalog.find(request.name):  # The first answer was lost.
+            info = m.ObjectInfo(request.name, extent.size, b"")
+        return info
 
-    def _release(self, _: Connection, request: m.Release) -> None:
-        if (client := self._clients.get(request.client)) and request.handle in client.pinned:
-            self._space.unpin(client.pinned.pop(request.handle))
-        for extent in client.pinned_together.pop(request.handle, ()) if client else ():
-            self._space.unpin(extent)
-
-    def _pin_in_memory(self, _: Connection, request: m.PinInMemory) -> tuple[int, list[tuple[int, int, int]]]:
-        pinned = self._client(request.client).pinned_together.setdefault(handle := next(self._ids), [])
-        places = []
+    def _pin_in_memory(self, connection: Connection, request: m.PinInMemory) -> list[tuple[int, int, int]]:
+        pinned, places = [], []
         for at, extent in enumerate(map(self._catalog.find, request.names)):
             if extent and extent.offset is not None:
                 self._space.budget.pin(extent)
                 pinned.append(extent)
                 places.append((at, extent.offset, extent.size))
-        return handle, places
+        self._clients.hand_over(connection, request.client, request.handle, pinned)
+        return places
 
     async def _pin(self, connection: Connection, request: m.Pin) -> m.Place:
         name = request.name
@@ -191,13 +155,13 @@ class StoreService:
                 self._fetch_began.clear()
                 try:
                     return self._hand_over(
-                        connection, request.client, await self._copy(name, request.sources, request.keep)
+                        connection, request, await self._copy(name, request.sources, request.keep)
                     )
                 finally:
                     self._arriving.pop(name).set()
             await self._arriving[name].wait()
         self._space.budget.pin(extent)
-        return self._hand_over(connection, request.client, extent)
+        return self._hand_over(connection, request, extent)
 
     async def _await_arrival(self, ranges: list[m.Range]) -> None:
         """Wait briefly for objects that this node was told to fetch. A reader may ask before that begins."""
@@ -242,7 +206,7 @@ class StoreService:
         if not await self._spare_disk_bytes():
             raise OutOfSpaceError("its disk is nearly full")
         wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
-        feeds_gang = any(client.pace.is_reading for client in self._clients.values())
+        feeds_gang = any(client.pace.is_reading for client in self._clients)
         rate = (COPY_BYTES_PER_S_IN_GANG if feeds_gang else COPY_BYTES_PER_S) if request.is_paced else 0
         async with self._fetcher.stream(request.source, m.ReadRanges(wanted, bytes_per_s=rate)) as (
             answer,
@@ -258,7 +222,7 @@ class StoreService:
         return sum(sizes)
 
     async def _gather(self, connection: Connection, request: m.Gather) -> m.Place:
-        client, size = self._client(request.client), sum(wanted.length for wanted in request.ranges)
+        client, size = self._clients[request.client], sum(wanted.length for wanted in request.ranges)
         spread = None if request.is_spare else client.pace.begin(request.is_ahead)
 
         def fetch(offset: int, target: memoryview) -> Awaitable[None]:
@@ -273,9 +237,9 @@ class StoreService:
                 on_full = partial(self.shortages.refused, client.caller.job)
                 extent = await self._space.fill(size, None, fetch, on_full)
         client.copies.keep(request.ranges, request.kept, extent)
-        return self._hand_over(connection, request.client, extent)
+        return self._hand_over(connection, request, extent)
 
-    async def _gather_spare(self, client: _Client, wanted: list[m.Range], size: int) -> Extent:
+    async def _gather_spare(self, client: Client, wanted: list[m.Range], size: int) -> Extent:
         """It displaces no rows. Its memory stays pinned, so the disk must have room for other things."""
         extent = None
         if any(map(client.copies.is_far, wanted)):
@@ -294,7 +258,7 @@ class StoreService:
         return extent
 
     async def _write(self, _: Connection, request: m.WritePlace) -> bool:
-        extent = self._client(request.client).pinned[request.handle]
+        extent = self._clients.extent_of(request.client, request.handle)
         try:
             await self._space.off_loop(
                 [extent], partial(self._space.write, extent, request.offset, request.data)
@@ -304,7 +268,7 @@ class StoreService:
         return True
 
     async def _read(self, _: Connection, request: m.ReadPlace) -> bytes:
-        extent = self._client(request.client).pinned[request.handle]
+        extent = self._clients.extent_of(request.client, request.handle)
         return await self._space.off_loop(
             [extent], partial(self._space.read, extent, request.offset, request.length)
         )

@@ -99,6 +99,9 @@ class Space:
         wanted = max(AMPLE_OBJECTS * size, AMPLE_BYTES)
         return await self._loop.run_in_executor(self._disk, self._disk_takes, wanted)
 
+    def is_mapped_by(self, client: int) -> bool:
+        return linux.is_byte_locked(self._fd, client)
+
     def unpin(self, extent: Extent) -> None:
         self._perform(self.budget.unpin(extent))
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from drumline.errors import Error, GetTimeoutError, TaskError
-from drumline.protocol.store_messages import ClientGoneError, UnreadableError
+from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import ConnectionLostError
@@ -39,7 +39,7 @@ def with_store(
         return client.local_store.use(use, deadline)
     try:
         return use(current_worker().node, current_worker().store)
-    except (ConnectionLostError, ClientGoneError) as error:  # It may outlive its node for a moment.
+    except ConnectionLostError as error:  # It may outlive its node for a moment.
         end_worker(f"its node's store: {error}")
 
 
