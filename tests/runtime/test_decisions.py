@@ -171,3 +171,13 @@ def test_a_revoked_worker_finishes_its_task_and_gets_no_other():
     assert dispatcher.decide(0, 1) == []
     dispatcher.reported("w", [1], 1e-6, [], 0)
     assert dispatcher.decide(0, 1) == [ReleaseLease("w")]
+
+
+def test_a_task_without_retries_fails_when_its_revoked_worker_ends():
+    dispatcher = warmed_up([task := pending(1, retries=0)])
+    dispatcher.decide(0, 1)
+    dispatcher.revoked("w")
+    dispatcher.ended("w", Fault.MACHINE, "lost")
+    hire(dispatcher, "other")
+    steps = [step for step in dispatcher.decide(0, 1) if isinstance(step, Send | GiveUp)]
+    assert steps == [GiveUp(task, "lost (attempts: 1, max_retries=0)")]

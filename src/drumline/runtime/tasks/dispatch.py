@@ -171,7 +171,8 @@ class Dispatcher:
         self._busy -= 1
         tasks = [task for task in worker.running.values() if task.pending]
         if worker.revoked and fault is Fault.MACHINE:
-            return self._requeue(tasks)
+            self._requeue([task for task in tasks if task.call.retries])
+            tasks = [task for task in tasks if not task.call.retries]
         if fault is Fault.CRASH:
             self._health.note_setback(worker.node, worker.since, now)
         again = []
