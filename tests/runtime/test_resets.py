@@ -4,6 +4,8 @@ import asyncio
 import shutil
 from unittest.mock import Mock
 
+import pytest
+
 from drumline.protocol.node_messages import Echo
 from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc import frames
@@ -256,3 +258,74 @@ def test_an_actor_runs_each_call_once_while_all_its_links_are_reset_again_and_ag
     print(dl.get(dl.exit_of(joined)).is_confirmed)
     """
     assert shared_cluster.run(HEAD + program).stdout == "True\n[Total] last words\nTrue\n"
+
+
+COUNTER = """
+    import asyncio, os
+    from drumline.rpc import auth, connection
+
+    @dl.remote
+    class Total:
+        count = 0
+
+        def add(self):
+            self.count += 1
+            return self.count
+
+    def reset_handshakes(address, count):
+        shake, left = auth.as_caller, [count]
+        def as_caller(sock, key, to):
+            if address in (to, None) and left[0]:
+                left[0] -= 1
+                raise ConnectionResetError(104, "reset")
+            return shake(sock, key, to)
+        auth.as_caller = as_caller
+        return left
+
+    session = dl.connect()
+"""
+
+
+@pytest.mark.parametrize("end", ["link.connection", "session.node_links._openings[link.node.id].result()"])
+def test_an_actor_outlasts_resets_of_the_dials_that_follow_a_reset(shared_cluster, end):
+    program = f"""
+    dl.get((total := Total.remote()).add.remote())
+    [link] = session.workers._links.values()
+    left = reset_handshakes({end}.peer_address, 15)
+    session.thread.call_soon({end}.abort)
+    while left[0] and not link.end.done():
+        time.sleep(0.01)
+    print(dl.get(total.add.remote()))
+    """
+    assert shared_cluster.run(HEAD + COUNTER + program).stdout == "2\n"
+
+
+def test_an_actor_outlasts_a_reset_before_its_first_message(shared_cluster):
+    program = """
+    notify = connection.Connection.notify
+    def lose_setup(self, request):
+        if type(request).__name__ == "Setup":
+            connection.Connection.notify = notify
+            self.abort()
+        notify(self, request)
+    connection.Connection.notify = lose_setup
+    print(dl.get(Total.remote().add.remote()))
+    """
+    assert shared_cluster.run(HEAD + COUNTER + program).stdout == "1\n"
+
+
+def test_an_actor_outlasts_a_reset_as_it_first_uses_a_ref(shared_cluster):
+    program = """
+    @dl.remote
+    class Joins:
+        def put(self):
+            from drumline.rpc.connection import Connection
+            settle = Connection._settle
+            def lose_answer(self, *_):
+                Connection._settle = settle
+                self.abort()
+            Connection._settle = lose_answer
+            return dl.get(dl.put(1))
+    print(dl.get(Joins.remote().put.remote()))
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "1\n"

@@ -130,7 +130,7 @@ class Connection(asyncio.Protocol):
         """Send now, in order. The future fails with `ConnectionLostError` if the connection ends first."""
         future: asyncio.Future[R] = asyncio.get_running_loop().create_future()
         if self.closed:
-            future.set_exception(ConnectionLostError("the connection is closed"))
+            future.set_exception(frames.ResetError("the connection is closed"))
         else:
             call_id = next(self._call_ids)
             self._write(frames.request_frame(request, call_id))
@@ -171,7 +171,7 @@ class Connection(asyncio.Protocol):
         self._transport.close()
         for _, future in self._calls.values():
             if not future.done():
-                future.set_exception(ConnectionLostError("the connection was lost"))
+                future.set_exception(frames.ResetError("the connection was lost"))
         self._calls.clear()
         for callback in self._close_callbacks:
             asyncio.get_running_loop().call_soon(callback)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from drumline.rpc.frames import ResetError
@@ -22,6 +22,15 @@ def outlasting_resets(exchange: Callable[[], T]) -> T:
         except ResetError:
             time.sleep(RESET_PAUSE_S)
     return exchange()
+
+
+async def outlasting_resets_async(exchange: Callable[[], Awaitable[T]], most: int = MOST_RESETS) -> T:
+    for _ in range(most):
+        try:
+            return await exchange()
+        except ResetError:
+            await asyncio.sleep(RESET_PAUSE_S)
+    return await exchange()
 
 
 def attempts(timeout_s: float, pause_s: float) -> Iterator[None]:

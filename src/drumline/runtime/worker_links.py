@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import math
+import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any, Literal
 
 from drumline.daemons import allow_many_files
@@ -23,7 +25,7 @@ from drumline.protocol.types import PLAIN, Lease, NodeInfo, Preload
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, FencedError
-from drumline.rpc.retry import attempts_async
+from drumline.rpc.retry import attempts_async, outlasting_resets_async
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.loans import Loans
 from drumline.runtime.messages import Environment, Setup
@@ -171,7 +173,7 @@ class WorkerLinks:
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         try:
-            connection = await connect(started.address, cluster.key, cluster.routes, timeout_s=None)
+            connection = await self._dial(started.address)
         except ConnectionLostError:
             return self.on_hang_up(lease)
         link.pid = started.pid
@@ -189,23 +191,26 @@ class WorkerLinks:
         link.connection = connection
         connection.on_close(on_close)
 
+    async def _dial(self, address: str) -> Connection:
+        """Only refusals end it. The caller also watches for the node's notice of the worker's end."""
+        dial = partial(connect, address, self._cluster.key, self._cluster.routes, None)
+        async for _ in attempts_async(NOTICE_GRACE_S, REDIAL_PAUSE_S):
+            with contextlib.suppress(ConnectionLostError):
+                return await outlasting_resets_async(dial, most=sys.maxsize)
+        raise ConnectionLostError(f"{address} takes no connections")
+
     async def _dial_again(self, link: WorkerLink, address: str) -> None:
         """The actor answers once its present call has ended. If it has died, nothing listens."""
 
-        async def dial() -> Connection:
-            async for _ in attempts_async(NOTICE_GRACE_S, REDIAL_PAUSE_S):
-                with contextlib.suppress(ConnectionLostError):
-                    return await connect(address, self._cluster.key, self._cluster.routes, None)
-            return await connect(address, self._cluster.key, self._cluster.routes, None)
-
         with BackgroundTasks() as tasks:
-            dialing = tasks.spawn(dial(), is_awaited=True)
+            dialing = tasks.spawn(self._dial(address), is_awaited=True)
             either: list[asyncio.Future[Any]] = [dialing, link.end]
             await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             if not dialing.done() or dialing.exception():
                 return self.on_hang_up(link.lease)
         if link.end.done():
             return dialing.result().abort()
+        dialing.result().notify(Setup(self.environment, link.outlasts_resets))  # The first may be lost.
         dialing.result().notify(Resume(link.lease.id, link.numbered.received))
         self._use(link, dialing.result(), address)
 

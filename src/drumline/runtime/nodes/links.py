@@ -3,18 +3,20 @@
 import asyncio
 import weakref
 from collections.abc import Callable
+from functools import partial
 
 from drumline.protocol.node_messages import Echo
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
-from drumline.rpc.retry import every
+from drumline.rpc.retry import every, outlasting_resets_async
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.nodes.health import NodeHealth
 
 PROBE_INTERVAL_S = 2.0
 SILENT_PROBES = 4
 RETRY_INTERVAL_S = 1.0
+MOST_RESETS = 100  # In a row, with no answer between them.
 
 
 class NodeLinks:
@@ -23,7 +25,7 @@ class NodeLinks:
         self.on_lost: list[Callable[[str, str], None]] = []  # Given the node and why.
         self.on_reset: list[Callable[[str], None]] = []  # Given the node, which is being dialled again.
         self._openings: dict[str, asyncio.Task[Connection | None]] = {}
-        self._answering = weakref.WeakSet[Connection]()
+        self._answering, self._silent = weakref.WeakSet[Connection](), weakref.WeakSet[Connection]()
         cluster.on_nodes(self._on_nodes)
 
     def watch(self, node_id: str) -> None:
@@ -66,7 +68,7 @@ class NodeLinks:
             if not await self._is_down(pair):
                 return self._health.set_link_down(pair, False)
 
-    async def _open(self, node: NodeInfo) -> Connection | None:
+    async def _open(self, node: NodeInfo, unanswered: int = 0) -> Connection | None:
         opening = asyncio.current_task()
 
         def on_lost() -> None:
@@ -77,15 +79,21 @@ class NodeLinks:
                 asyncio.get_running_loop().call_later(RETRY_INTERVAL_S, self.watch, node.id)
 
         try:
-            connection = await connect(node.address, self._cluster.key, self._cluster.routes)
+            dial = partial(connect, node.address, self._cluster.key, self._cluster.routes)
+            connection = await outlasting_resets_async(dial, MOST_RESETS)
         except ConnectionLostError:
             asyncio.get_running_loop().call_soon(on_lost)
             return None
 
         def on_close() -> None:
-            """A reset is no loss. But a link that has never answered, or has fallen silent, is lost."""
-            if self._openings.get(node.id) is opening and connection in self._answering:
-                self._openings[node.id] = self._cluster.spawn(self._open(node))
+            """A reset is no loss. But a link that never gets to answer, or has fallen silent, is lost."""
+            resets = 0 if connection in self._answering else unanswered + 1
+            if (
+                self._openings.get(node.id) is opening
+                and resets < MOST_RESETS
+                and connection not in self._silent
+            ):
+                self._openings[node.id] = self._cluster.spawn(self._open(node, resets))
                 for callback in self.on_reset:
                     callback(node.id)
             else:
@@ -113,7 +121,7 @@ class NodeLinks:
                     break
                 silent = silent + 1 if connection.received_bytes == before else 0
             else:
-                self._answering.discard(connection)
+                self._silent.add(connection)
                 connection.abort()
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:

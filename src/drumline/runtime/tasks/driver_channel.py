@@ -12,15 +12,22 @@ from drumline.runtime.tasks.messages import Define, Reported, Resume, RunCalls
 from drumline.runtime.tasks.numbered import Numbered
 
 
+def _first_caller(gate: Gate) -> tuple[Channel, Setup]:
+    while True:
+        for channel in map(Channel, gate.admit(timeout_s=60)):
+            try:
+                return channel, channel.receive(Setup)
+            except ConnectionLostError:
+                channel.close()
+
+
 class DriverChannel:
     """An actor whose connection is reset waits for the program to dial again, until its node ends it."""
 
     def __init__(self, gate: Gate, lease: str) -> None:
-        while not (callers := gate.admit(timeout_s=60)):
-            pass
-        self._gate, self._lease, self._channel = gate, lease, Channel(callers[0])
+        self._gate, self._lease = gate, lease
+        self._channel, self.setup = _first_caller(gate)
         self._numbered, self._sending = Numbered[Reported](), threading.Lock()
-        self.setup: Setup = self._channel.receive(Setup)
         self._ready = select.poll()
         if self.setup.outlasts_resets:
             self._ready.register(gate, select.POLLIN)
@@ -56,10 +63,14 @@ class DriverChannel:
             self._channel.notify(self._numbered.sending(report))
 
     def _next(self) -> RunCalls | Define:
-        request: RunCalls | Define = self._channel.receive(RunCalls, Define)
+        request: RunCalls | Define | Resume = self._channel.receive(RunCalls, Define, Resume)
+        if isinstance(request, Resume):  # Nothing came over the program's first connection.
+            self._channel.notify(Resume(self._lease, 0))
+            return self._next()
         return request
 
     def _resume(self, channel: Channel) -> None:
+        channel.receive(Setup)
         received = channel.receive(Resume).received
         with self._sending:
             with contextlib.suppress(KeyError):

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from drumline.errors import Error
 from drumline.rpc.connection import Connection, Routes, connect
 from drumline.rpc.frames import ConnectionLostError
-from drumline.rpc.retry import attempts_async
+from drumline.rpc.retry import attempts_async, outlasting_resets_async
 from drumline.runtime.context import WorkerContext, end_worker
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.numbered import Numbered
@@ -29,9 +29,17 @@ class Uplink:
 
     async def join(self) -> int:
         """Return the first id that the worker may give out."""
-        await self._connect(None)
-        self.connection.on_close(self._on_close)
-        return await self.connection.call(m.RegisterWorker(self._worker.lease))
+
+        async def register() -> int:
+            await self._connect(None)
+            if not self._worker.outlasts_resets:
+                self.connection.on_close(self._on_close)
+            return await self.connection.call(m.RegisterWorker(self._worker.lease))
+
+        first_id = await outlasting_resets_async(register)
+        if self._worker.outlasts_resets:
+            self.connection.on_close(self._on_close)
+        return first_id
 
     def send(self, orders: list[m.Order]) -> None:
         batch = m.OrderBatch(orders, self._numbered.received)
