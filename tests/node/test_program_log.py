@@ -15,7 +15,8 @@ def record(path, data):
     ours, theirs = os.pipe()
     os.write(theirs, data)
     os.close(theirs)
-    program_log.record(ours, path)
+    (recorder := program_log.Recorder(path)).record(ours)
+    return recorder
 
 
 @pytest.mark.parametrize(("size", "first_kept"), [(0, 0), (10, 0), (20, 0), (21, 10), (30, 10), (95, 80)])
@@ -49,20 +50,33 @@ def test_a_full_disk_is_reported_once_and_the_pipe_is_still_emptied(tmp_path, mo
     assert caplog.text.count("No space left") == 1
 
 
-@pytest.mark.parametrize(
-    ("bound", "expected"), [(100, b"abcdefghi"), (4, b"abcdef\ndrumline: 3 bytes of output")]
-)
-def test_output_that_a_full_disk_refuses_is_written_later_or_counted(tmp_path, monkeypatch, bound, expected):
+def all_of(recorder):
+    """With a dot for each byte that a reader is told is missing."""
+    kept = b""
+    while (chunk := program_log.read(recorder.path, len(kept), recorder.unwritten)).data:
+        kept = kept.ljust(chunk.offset, b".") + chunk.data
+    return kept
+
+
+@pytest.mark.parametrize("refused", [3, 100], ids=["for a while", "to the end"])
+@pytest.mark.parametrize(("bound", "expected"), [(100, b"123abcdefghi"), (4, b"123.....fghi")])
+def test_the_newest_output_that_a_full_disk_refuses_is_read_and_written_later(
+    tmp_path, monkeypatch, refused, bound, expected
+):
     monkeypatch.setattr(program_log, "FILE_BYTES", 1000)
     monkeypatch.setattr(program_log, "CHUNK_BYTES", 3)
     monkeypatch.setattr(program_log, "MOST_UNWRITTEN_BYTES", bound)
-    append, refusals = program_log._append, [OSError("no space")] * 3
+    append, refusals = program_log._append, [OSError("no space")] * refused
 
-    def full_at_first(*arguments):
-        if refusals:
+    def fills_up(path, data):
+        if refusals and data != b"123":
+            path.touch()
             raise refusals.pop()
-        return append(*arguments)
+        return append(path, data)
 
-    monkeypatch.setattr(program_log, "_append", full_at_first)
-    record(path := tmp_path / "j1.0.log", b"abcdefghi")
-    assert path.read_bytes().startswith(expected)
+    monkeypatch.setattr(program_log, "_append", fills_up)
+    recorder = record(path := tmp_path / "j1.0.log", b"123abcdefghi")
+    assert all_of(recorder) == expected
+    assert program_log.read_newest(path, 0, 4, recorder.unwritten) == LogChunk(8, b"fghi")
+    refusals.clear()
+    assert recorder.flush() is None and all_of(program_log.Recorder(path)) == expected

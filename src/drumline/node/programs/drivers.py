@@ -39,6 +39,7 @@ log = logging.getLogger(__name__)
 
 LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
+WRITE_AGAIN_S = 1.0
 HUNG_DISK_S, LONGEST_UNPACKING_S = 10.0, 120.0
 _STARTER = "drumline.runtime.reruns.start"
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
@@ -91,6 +92,7 @@ class Drivers:
         self._copy_output = copy_output
         self.running: Counter[str] = Counter()  # By job, until the files that they saved are safe.
         self.on_done: Callable[[], None] = lambda: None
+        self._recorders: dict[Caller, program_log.Recorder] = {}
         self._assigned: dict[Caller, _Driver] = {}  # An ended one stays, so that it is not started twice.
 
     @property
@@ -122,7 +124,16 @@ class Drivers:
         return self._folder.logs / Path(f"{caller.job}.{caller.attempt}.log").name
 
     def _read_log(self, _: Connection, request: ReadLog) -> Awaitable[LogChunk]:
-        return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset)
+        unwritten = [recorder.unwritten] if (recorder := self._recorders.get(request.caller)) else []
+        return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset, *unwritten)
+
+    async def _keep_until_written(self, caller: Caller, recorded: asyncio.Future[None]) -> None:
+        """A disk that refuses the end of a log also starts few programs, so few of these wait."""
+        await asyncio.wait([recorded])
+        while (recorder := self._recorders[caller]).unwritten.data:
+            await asyncio.sleep(WRITE_AGAIN_S)
+            await disk.off_loop(recorder.flush)
+        del self._recorders[caller]
 
     async def _run(self, order: DriverOrder, driver: _Driver) -> None:
         problem = python = None
@@ -160,9 +171,11 @@ class Drivers:
         ours, theirs = os.pipe()
         # On a thread of its own, so that the program's prints wait behind no checkpoint's fsync.
         thread = ThreadPoolExecutor(1, "log")
-        recorded = asyncio.wrap_future(thread.submit(program_log.record, ours, log_path))
+        self._recorders[caller] = recorder = program_log.Recorder(log_path)
+        recorded = asyncio.wrap_future(thread.submit(recorder.record, ours))
         thread.shutdown(wait=False)
-        self._tasks.spawn(log_copy.keep_copying(caller, log_path, recorded, self._copy_output))
+        self._tasks.spawn(log_copy.keep_copying(caller, recorder, recorded, self._copy_output))
+        self._tasks.spawn(self._keep_until_written(caller, recorded))
         with open(theirs, "wb") as output, contextlib.ExitStack() as handed:
             link = self._wards.open_link(handed)
             environment = (

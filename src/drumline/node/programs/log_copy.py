@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
-from pathlib import Path
 
 from drumline.errors import Error
 from drumline.node import disk
@@ -17,14 +16,19 @@ BYTES_AT_ONCE, BYTES_PER_S = 256 * 2**10, 16 * 2**10
 
 
 async def keep_copying(
-    caller: Caller, path: Path, recorded: asyncio.Future[None], send: Callable[[NoteOutput], Awaitable[None]]
+    caller: Caller,
+    log: program_log.Recorder,
+    recorded: asyncio.Future[None],
+    send: Callable[[NoteOutput], Awaitable[None]],
 ) -> None:
     """Until the log is `recorded` to its end. Of a flood, only the newest part is sent."""
     offset = 0
     while True:
         is_whole, pause_s = recorded.done(), PAUSE_S
         with contextlib.suppress(Error, OSError):  # The next turn tries again.
-            chunk = await disk.off_loop(program_log.read_newest, path, offset, BYTES_AT_ONCE)
+            chunk = await disk.off_loop(
+                program_log.read_newest, log.path, offset, BYTES_AT_ONCE, log.unwritten
+            )
             if chunk.data:
                 await send(NoteOutput(caller, chunk))
                 offset = chunk.offset + len(chunk.data)

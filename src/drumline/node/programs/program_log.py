@@ -18,6 +18,7 @@ CHUNK_BYTES = 2**20
 MOST_UNWRITTEN_BYTES, RETRY_S = 4 * 2**20, 0.25
 ENDED_FILES_KEPT = 200
 ENDED_BYTES_KEPT = 2**30
+_NOTHING = LogChunk(0, b"")
 
 
 def begin(path: Path, in_use: set[Path]) -> None:
@@ -36,59 +37,92 @@ def begin(path: Path, in_use: set[Path]) -> None:
     path.write_bytes(b"")
 
 
-def record(pipe: int, path: Path) -> None:
-    """Copy the pipe to the log until it ends, and close it. A full disk never holds the program up.
+class Recorder:
+    """Writes one log. What the disk refuses stays in memory, where readers find it."""
 
-    What the disk refuses is kept for later, up to a bound. The log then says how much is missing.
-    """
-    offset, unwritten, missing, has_ended = 0, b"", 0, False
-    with open(pipe, "rb", buffering=0) as source:
-        (poller := select.poll()).register(source, select.POLLIN)
-        while not has_ended:
-            if not unwritten or poller.poll(RETRY_S * 1000):
-                has_ended = not (data := source.read(CHUNK_BYTES))
-                if missing or len(unwritten) >= MOST_UNWRITTEN_BYTES:
-                    missing += len(data)
-                else:
-                    unwritten += data
-            try:
-                while unwritten:
-                    written = _append(path, offset, unwritten)
-                    offset, unwritten = offset + written, unwritten[written:]
-                    if missing and not unwritten:
-                        note = f"\ndrumline: {missing:,} bytes of output are missing: the disk was full\n"
-                        unwritten, missing = note.encode(), 0
-            except OSError as error:
-                if has_ended:
-                    log.warning("the last output is missing from %s: %s", path, error)
+    def __init__(self, path: Path) -> None:
+        self.path, self._file_start, self._file_end = path, 0, 0
+        self.unwritten = _NOTHING  # Replaced as a whole, so any thread may read it.
+
+    def record(self, pipe: int) -> None:
+        """Copy the pipe until it ends, and close it. A full disk never holds the program up."""
+        with open(pipe, "rb", buffering=0) as source:
+            (poller := select.poll()).register(source, select.POLLIN)
+            while True:
+                if not self.unwritten.data or poller.poll(RETRY_S * 1000):
+                    if not (data := source.read(CHUNK_BYTES)):
+                        break
+                    longer = LogChunk(self.unwritten.offset, self.unwritten.data + data)
+                    self.unwritten = _from(longer, _end_of(longer) - MOST_UNWRITTEN_BYTES)
+                self.flush()
+        if error := self.flush():
+            log.warning("the last output of %s is only in memory: %s", self.path, error)
+
+    def flush(self) -> OSError | None:
+        try:
+            while (rest := self.unwritten).data:
+                if rest.offset != self._file_end or rest.offset - self._file_start >= FILE_BYTES:
+                    self._begin_file(rest.offset)
+                room = self._file_start + FILE_BYTES - rest.offset
+                self._file_end += _append(_file(self.path, self._file_start), rest.data[:room])
+                self.unwritten = _from(rest, self._file_end)
+        except OSError as error:
+            return error
+        return None
+
+    def _begin_file(self, offset: int) -> None:
+        if self._file_end == self._file_start:  # It got nothing, so the one before it is worth more.
+            _file(self.path, self._file_start).unlink(missing_ok=True)
+        for start in sorted(_starts(self.path))[:-1]:
+            _file(self.path, start).unlink(missing_ok=True)
+        self._file_start = self._file_end = offset
 
 
-def read(path: Path, offset: int) -> LogChunk:
-    while starts := _starts(path):
-        offset = max(offset, min(starts))
-        start = max(start for start in starts if start <= offset)
-        # Its writer may have just deleted it.
-        with contextlib.suppress(FileNotFoundError), _file(path, start).open("rb") as file:
-            file.seek(offset - start)
-            return LogChunk(offset, file.read(CHUNK_BYTES))
-    return LogChunk(offset, b"")
+def read(path: Path, offset: int, unwritten: LogChunk = _NOTHING) -> LogChunk:
+    """The next bytes that are kept, from `offset` on."""
+    if not unwritten.data or offset < unwritten.offset:
+        chunk = _read_files(path, offset)
+        if chunk.data or not unwritten.data:
+            return chunk
+    return _from(unwritten, offset)
 
 
-def read_newest(path: Path, offset: int, limit_bytes: int) -> LogChunk:
+def read_newest(path: Path, offset: int, limit_bytes: int, unwritten: LogChunk = _NOTHING) -> LogChunk:
     """All from `offset` on, or the end of that."""
-    last = max(_starts(path), default=0)
-    offset = max(offset, last + _file(path, last).stat().st_size - limit_bytes)
-    chunk = read(path, offset)
-    rest = read(path, last).data if chunk.offset < last == chunk.offset + len(chunk.data) else b""
-    return LogChunk(chunk.offset, (chunk.data + rest)[:limit_bytes])
+    if unwritten.data:
+        end = _end_of(unwritten)
+    else:
+        end = (last := max(_starts(path), default=0)) + _file(path, last).stat().st_size
+    chunk = read(path, max(offset, end - limit_bytes), unwritten)
+    while len(chunk.data) < limit_bytes:
+        if not (rest := read(path, _end_of(chunk), unwritten)).data or rest.offset != _end_of(chunk):
+            break
+        chunk = LogChunk(chunk.offset, chunk.data + rest.data)
+    return LogChunk(chunk.offset, chunk.data[:limit_bytes])
 
 
-def _append(path: Path, offset: int, data: bytes) -> int:
-    used = offset % FILE_BYTES
-    if not used and offset >= 2 * FILE_BYTES:
-        _file(path, offset - 2 * FILE_BYTES).unlink(missing_ok=True)
-    with _file(path, offset - used).open("ab", buffering=0) as file:
-        return file.write(data[: FILE_BYTES - used])
+def _read_files(path: Path, offset: int) -> LogChunk:
+    while True:
+        with contextlib.suppress(FileNotFoundError):  # Its writer may have just deleted it.
+            for start in sorted(_starts(path)):
+                with _file(path, start).open("rb") as file:
+                    file.seek((first := max(offset, start)) - start)
+                    if data := file.read(CHUNK_BYTES):
+                        return LogChunk(first, data)
+            return LogChunk(offset, b"")
+
+
+def _end_of(chunk: LogChunk) -> int:
+    return chunk.offset + len(chunk.data)
+
+
+def _from(chunk: LogChunk, offset: int) -> LogChunk:
+    return chunk if offset <= chunk.offset else LogChunk(offset, chunk.data[offset - chunk.offset :])
+
+
+def _append(path: Path, data: bytes) -> int:
+    with path.open("ab", buffering=0) as file:
+        return file.write(data)
 
 
 def _file(path: Path, start: int) -> Path:
