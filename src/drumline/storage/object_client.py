@@ -17,7 +17,7 @@ from drumline.protocol import store_messages as m
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.channel import Channel
-from drumline.rpc.frames import ConnectionLostError, R, Request, ResetError
+from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.idle import IdleSockets, is_readable
 from drumline.rpc.retry import attempts
 from drumline.storage import spill_files
@@ -42,7 +42,10 @@ def _as_bytes(buffer: Buffer) -> memoryview:
 
 
 class Gathering:
-    """A read that the node performs while this process does something else."""
+    """A read that the node performs while this process does something else.
+
+    A reset fails it, so that its owner can begin another without waiting.
+    """
 
     def __init__(self, store: "Store", request_for: Callable[[int, int], m.Gather]) -> None:
         self._store, self._request_for = store, request_for
@@ -59,7 +62,9 @@ class Gathering:
     def result(self) -> memoryview:
         if self._outcome is None:
             try:
-                self._outcome = self._store._view(self._finish())
+                with self._store._using(self._channel), self._store._pins.asking_for(self._handle):
+                    place = self._channel.finish(m.Gather, self._call_id)
+                self._outcome = self._store._view(place)
             except Error as error:  # Its channel is closed now, and cannot be asked again.
                 self._outcome = error.with_traceback(None)
             except BaseException:
@@ -83,16 +88,6 @@ class Gathering:
             self._store._busy.discard(self._channel)
             self._channel.close()
             raise
-
-    def _finish(self) -> m.Place:
-        store = self._store
-        try:
-            with store._using(self._channel), store._pins.asking_for(self._handle):
-                return self._channel.finish(m.Gather, self._call_id)
-        except ResetError:
-            if self in store._cancelled:
-                raise
-        return store._pin(self._request_for)[1]
 
 
 class Store(ObjectReader):
@@ -215,10 +210,9 @@ class Store(ObjectReader):
     ) -> Gathering:
         """Have the node read these ranges, back to back, into one temporary buffer."""
         for gathering in [gathering for gathering in self._cancelled if gathering.done()]:
+            self._cancelled.remove(gathering)
             with contextlib.suppress(Error):
                 gathering.result()
-            with contextlib.suppress(ValueError):  # The store has just been closed.
-                self._cancelled.remove(gathering)
         fields = list(ranges), is_ahead, list(kept), is_spare
         return Gathering(self, lambda client, handle: m.Gather(client, handle, *fields))
 

@@ -97,7 +97,10 @@ def test_requests_that_a_reset_interrupts_take_effect_once(node, monkeypatch, is
     monkeypatch.setattr(Channel, "finish", lose_every_other_answer)
     assert store.put("j1/g/x", [ONES], Keep.ROWS).size == MB == node.service.stored_bytes
     whole = [Range(store.address, "j1/g/x", 0, MB)]
-    assert store.get("j1/g/x") == store.gather(whole).result() == store.read_ranges(whole)[0] == ONES
+    assert store.get("j1/g/x") == store.read_ranges(whole)[0] == ONES
+    with pytest.raises(ConnectionError):
+        store.gather(whole).result()
+    assert store.gather(whole).result() == ONES
     store.delete(["j1/g/x"])
     gc.collect()
     eventually(lambda: node.service.stored_bytes == 0)
