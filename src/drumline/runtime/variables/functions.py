@@ -1,10 +1,10 @@
 """Functions and classes that travel by value, as the script's do, with the globals that they use."""
 
-import contextlib
 import functools
 import io
 import pickle
 import sys
+import threading
 from collections.abc import Callable, Collection, Mapping, Sequence
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -24,6 +24,7 @@ from drumline.runtime.variables.views import holder_of, is_holder
 from drumline.runtime.variables.watch import Look, Mark, Watched
 
 _first_pickles: dict[tuple[str, str], bytes] = {}  # Of the script's `__per_process__` variables.
+_being_pickled: set[tuple[int, tuple[str, str]]] = set()  # By which thread.
 _own_values: dict[tuple[str, str], Any] = {}  # Those that this worker has made of them.
 
 
@@ -135,9 +136,17 @@ class _Call(NamedTuple):
 def _first_pickle(name: tuple[str, str], value: Any) -> bytes:
     """A worker does not run the script, so it begins with the value at the first call, or else with None."""
     if name not in _first_pickles:
-        _first_pickles[name], unfilled.scripts[name[1]] = pickle.dumps(None), FirstValue(None)
-        with contextlib.suppress(PicklingError):
-            _first_pickles[name], unfilled.scripts[name[1]] = dumps(value, name[1]), FirstValue(value)
+        if (turn := (threading.get_ident(), name)) in _being_pickled:  # A function in the value uses it.
+            return pickle.dumps(None)
+        _being_pickled.add(turn)
+        try:
+            data, first = dumps(value, name[1]), FirstValue(value)
+        except PicklingError:
+            data, first = pickle.dumps(None), FirstValue(None)
+        finally:
+            _being_pickled.remove(turn)
+        if _first_pickles.setdefault(name, data) is data:  # Another thread may have been quicker.
+            unfilled.scripts[name[1]] = first
     return _first_pickles[name]
 
 
