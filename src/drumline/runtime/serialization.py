@@ -21,6 +21,7 @@ from typing import Any
 import cloudpickle
 
 from drumline.errors import PicklingError
+from drumline.runtime.torch_hooks import reduced_with_hooks
 from drumline.runtime.variables.recording import record
 
 ALIGNMENT = 64
@@ -99,6 +100,8 @@ class CodePickler(ModulePickler):
         kind = type(obj)
         if kind.__module__ == "torch.storage" and kind.__name__ in _STORAGES:
             return _reduce_storage(obj)
+        if hooked := reduced_with_hooks(obj):
+            return hooked
         is_class = issubclass(kind, type)
         if (
             record.importing

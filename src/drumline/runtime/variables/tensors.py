@@ -8,6 +8,8 @@ from typing import Any
 
 import xxhash
 
+from drumline.runtime.torch_hooks import ON_TENSORS
+
 _WAYS = "__reduce_ex__", "__reduce__", "__getstate__"
 
 
@@ -37,7 +39,8 @@ def marks_of(natives: list[Any]) -> list[Callable[[], object]] | None:
 
 
 def _layout_of(tensor: Any) -> object:
-    return tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype, tensor.requires_grad
+    hooks = [list(getattr(tensor, name) or ()) for name in ON_TENSORS]
+    return tensor.data_ptr(), tensor.shape, tensor.stride(), tensor.dtype, tensor.requires_grad, hooks
 
 
 def _hash_of(storage: Any) -> object:
