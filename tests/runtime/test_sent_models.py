@@ -65,11 +65,19 @@ def test_a_class_of_the_script_compiles_with_the_variables_of_each_call(shared_c
         def forward(self, x):
             return x * FACTOR
 
-    task = dl.remote(lambda: torch.compile(torch.nn.Sequential(Scales()), backend="eager")(torch.ones(1)).item())
-    for FACTOR in 2, 3:
-        print(dl.get(task.remote()))
+    def scaled(x):
+        return x * FACTOR
+
+    @dl.remote
+    def task():
+        (hooked := torch.nn.Identity()).forward = scaled
+        models = (torch.compile(torch.nn.Sequential(each), backend="eager") for each in (Scales(), hooked))
+        return {model(torch.ones(1)).item() for model in models}
+
+    for FACTOR in 2, 3, 2:
+        print(dl.get(task.remote()), end="")
     """
-    assert shared_cluster.run(HEAD + program).stdout == "2.0\n3.0\n"
+    assert shared_cluster.run(HEAD + program).stdout == "{2.0}{3.0}{2.0}"
 
 
 def test_two_threads_first_calls_both_send_a_variable_of_each_process(shared_cluster):

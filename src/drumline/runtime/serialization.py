@@ -21,6 +21,7 @@ from typing import Any
 import cloudpickle
 
 from drumline.errors import PicklingError
+from drumline.runtime.torch_compiler import forget_compiled
 from drumline.runtime.torch_hooks import reduced_with_hooks
 from drumline.runtime.variables.recording import record
 
@@ -133,6 +134,7 @@ def _fill_class(cls: type, state: Any) -> None:
     """A class that comes back to where it was defined keeps its methods, whose globals are the live ones."""
     if cls not in _own_classes:
         _received_classes.add(cls)
+        forget_compiled(cls)
         cloudpickle.cloudpickle._class_setstate(cls, state)
 
 

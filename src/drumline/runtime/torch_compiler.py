@@ -3,15 +3,28 @@
 It looks them up in the module that their `__name__` names, but on a worker they belong to no module.
 """
 
+import inspect
 import sys
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.runtime.on_import import on_import
 
+_read: dict[int, dict[str, Any]] = {}  # Such globals that compiled code rests on, by id.
+
 
 def show_globals_to_compiler() -> None:
     on_import("torch._dynamo.symbolic_convert", _adapt)
+
+
+def forget_compiled(cls: type) -> None:
+    """Its methods are about to be replaced by ones with other globals, which the compiler would not notice."""
+    for member in vars(cls).values() if _read else ():
+        if isinstance(member, FunctionType | staticmethod | classmethod | property):
+            function = inspect.unwrap(getattr(member, "fget", member))  # type: ignore[arg-type]
+            if id(getattr(function, "__globals__", None)) in _read:
+                _read.clear()
+                sys.modules["torch"].compiler.reset()
 
 
 def _adapt(module: ModuleType) -> None:
@@ -23,6 +36,7 @@ def _adapt(module: ModuleType) -> None:
         space = self.f_globals
         if getattr(sys.modules.get(space.get("__name__")), "__dict__", space) is space:
             return find(self, name)
+        _read[id(space)] = space
         home = space.pop("__name__")  # Without a name, it uses the globals themselves.
         try:
             return find(self, name)
