@@ -18,7 +18,7 @@ def show_globals_to_compiler() -> None:
 
 
 def forget_compiled(cls: type) -> None:
-    """Its methods are about to be replaced by ones with other globals, which the compiler would not notice."""
+    """Its methods are about to be replaced by ones with other globals, unnoticed by the compiler."""
     for member in vars(cls).values() if _read else ():
         if isinstance(member, FunctionType | staticmethod | classmethod | property):
             function = inspect.unwrap(getattr(member, "fget", member))  # type: ignore[arg-type]

@@ -1,0 +1,11 @@
+# A task with `max_retries=0` ran twice after a drain
+
+**Found by** an independent check (a model).
+
+**How it showed.** Its machine got SIGTERM and died 3 s later. The task ran again, and nothing raised.
+
+**Cause.** The tasks of any revoked worker were queued again, and a drain, a shunned node and a reloaded module all revoke.
+
+**Fix.** Such a task is never queued again. Those three still wait for it. If its slot is taken for a gang or another job, it now raises `WorkerCrashedError`.
+
+**Test.** `test_a_task_without_retries_fails_when_its_revoked_worker_ends`.
