@@ -181,8 +181,19 @@ def test_work_goes_on_under_a_new_leader(make_cluster, monkeypatch):
         assert dl.get(actor.node.remote()) == node
 
 
-def test_a_gang_takes_the_slots_of_tasks_and_costs_them_no_retry(cluster, tmp_path):
-    refs = [stuck_at_first.options(max_retries=0).remote(tmp_path / str(i)) for i in range(6)]
-    wait_for(lambda: len(list(tmp_path.iterdir())) == 6)
+def test_a_gang_takes_the_slots_of_tasks_and_costs_them_no_retry_nor_a_second_run(cluster, tmp_path):
+    @dl.remote
+    def stuck_and_then_crashes(path):
+        note_place(path)
+        wait_for(lambda: len(places(path)) > 1, timeout=300)
+        return "done" if len(places(path)) > 2 else os._exit(1)
+
+    paths = [tmp_path / str(i) for i in range(6)]
+    refs = [stuck_and_then_crashes.options(max_retries=i // 3).remote(paths[i]) for i in range(6)]
+    wait_for(lambda: all(map(places, paths)))
     assert dl.train(lambda gang: gang.rank, workers=6).values == list(range(6))
-    assert dl.get(refs, timeout=60) == ["done"] * 6
+    assert dl.get(refs[3:], timeout=60) == ["done"] * 3
+    for ref in refs[:3]:
+        with pytest.raises(dl.WorkerCrashedError, match="max_retries=0"):
+            dl.get(ref, timeout=60)
+    assert [len(places(path)) for path in paths] == [1, 1, 1, 3, 3, 3]
