@@ -4,12 +4,16 @@ import asyncio
 import contextlib
 import logging
 import os
+import queue
 import resource
 import signal
+import threading
+import time
 from collections.abc import Callable
 
 MAX_LOG_BYTES = 2 * 2**20
 TRIM_INTERVAL_S = 10.0
+MAX_UNWRITTEN_LINES, FLUSH_S = 10_000, 2.0
 
 
 def allow_many_files() -> None:
@@ -45,8 +49,42 @@ def trim_log(path: str) -> None:
             log.truncate()
 
 
-def keep_log_short(path: str | None) -> None:
-    """Call on the daemon's loop. With no path, the log is a service manager's to keep."""
-    if path:
-        trim_log(path)
-        asyncio.get_running_loop().call_later(TRIM_INTERVAL_S, keep_log_short, path)
+class _LogWriter(logging.Handler):
+    """Writes on a thread, so that a log whose disk hangs costs only lines."""
+
+    def __init__(self, path: str | None) -> None:
+        super().__init__()
+        self._lines: queue.Queue[str | threading.Event] = queue.Queue(MAX_UNWRITTEN_LINES)
+        threading.Thread(target=self._write, args=[path], name="log", daemon=True).start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            self._lines.put_nowait(self.format(record))
+        except queue.Full:
+            pass
+        except Exception:
+            self.handleError(record)
+
+    def flush(self) -> None:
+        with contextlib.suppress(queue.Full):
+            self._lines.put_nowait(written := threading.Event())
+            written.wait(FLUSH_S)
+
+    def _write(self, path: str | None) -> None:
+        trim_at = 0.0
+        while True:
+            if path and time.monotonic() >= trim_at:
+                trim_log(path)
+                trim_at = time.monotonic() + TRIM_INTERVAL_S
+            with contextlib.suppress(queue.Empty, OSError):
+                if isinstance(line := self._lines.get(timeout=TRIM_INTERVAL_S), str):
+                    os.write(2, f"{line}\n".encode(errors="backslashreplace"))
+                else:
+                    line.set()
+
+
+def tend_log(path: str | None) -> None:
+    """From now on, write and trim the log off the loop. With no path, it is a service manager's to trim."""
+    root, writer = logging.getLogger(), _LogWriter(path)
+    writer.setFormatter(root.handlers[0].formatter)
+    root.handlers = [writer]

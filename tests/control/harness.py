@@ -34,6 +34,7 @@ class FakeNode:
         self.is_full, self.is_slow, self.orders = False, False, []  # A slow one's wait for `Bench.catch_up`.
         self.witness, self.term_id = None, ""
         self.versions, self.processor = {}, messages.Processor()
+        self.ailments, self.copied_bytes = messages.Ailments(), {}
 
 
 class Answer:
@@ -145,6 +146,7 @@ class Bench:
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies
         )
         report.processor, report.witness, report.term_id = node.processor, node.witness, node.term_id
+        report.ailments = node.ailments
         if isinstance((answer := self.send(report, peer)).effect, Reply):
             node.info, node.peer = replace(node.info, incarnation=answer.result()), peer
             node.term, node.term_id = leader.term, leader.term_id
@@ -172,7 +174,8 @@ class Bench:
             self.feed(TimePassed(TICK_S))
             for node in self.nodes.values() if self.ticks % 5 == 0 else ():
                 if node.peer and not node.is_silent:
-                    self.feed(Received(RequestId(node.peer, 0), messages.Heartbeat(0, 0)))
+                    beat = messages.Heartbeat(0, 0, ailments=node.ailments, copied_bytes=node.copied_bytes)
+                    self.feed(Received(RequestId(node.peer, 0), beat))
 
     def status(self):
         return self.send(GetStatus()).result()

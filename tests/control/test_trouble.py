@@ -69,9 +69,12 @@ def test_a_drain_waits_for_a_busy_program_that_a_new_leader_has_not_heard_from()
 
 def test_a_gang_that_needs_a_crashing_node_gets_it_after_the_leader_has_forgotten_its_trouble():
     bench = Bench(nodes=2)
-    first = bench.program()
+    first, second = bench.program(), bench.program()
+    second.admit(own := second.open_run(4)).result()
+    second.call(messages.AbortGeneration(second.caller, own.id, 0, "a member died"))
+    bench.wait(6)
     first.admit(run := first.open_run(4)).result()
-    waiting = admit_past(bench.program(), 4, ["n0"])
+    waiting = admit_past(second, 4, ["n0"], own, after=0)
     bench.wait(310)
     first.call(messages.FailRun(first.caller, run.id, "it is over"))
     assert len(waiting.result().leases) == 4

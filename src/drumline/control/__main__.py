@@ -15,7 +15,7 @@ import uvloop
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
 from drumline.control.server import ControllerServer
-from drumline.daemons import allow_many_files, call_on_stop, keep_log_short, start_logging
+from drumline.daemons import allow_many_files, call_on_stop, start_logging, tend_log
 from drumline.errors import Error
 from drumline.linux import name_process
 from drumline.protocol.backup_messages import SyncBackup
@@ -61,7 +61,7 @@ async def _serve(config: ControllerConfig, token: str) -> None:
         is_stopping.set()
 
     call_on_stop(work.cancel, config.lifeline_fd, on_sigterm=on_sigterm)
-    keep_log_short(config.log_file)
+    tend_log(config.log_file)
     await asyncio.wait([work])
     if not work.cancelled():
         work.result()

@@ -1,6 +1,7 @@
 """Keeps each saved artifact on three machines, in three zones if it can, and has older ones pruned."""
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
@@ -19,8 +20,8 @@ from drumline.rpc.frames import FencedError
 COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
 RETRY_S = 1.0
-SHUNNED_S = 60.0
-COPY_TIMEOUT_S = 60.0
+COPY_STALL_S = 60.0  # Its last step is an fsync of all of it.
+SURVEY_S, SURVEYED_PER_TICK = 1.0, 50
 ACKNOWLEDGE_TIMEOUT_S = 120.0
 
 
@@ -47,6 +48,13 @@ class CopySet:
     volumes: list["CopySet"] = field(default_factory=list)
 
 
+@dataclass(slots=True)
+class _Copying:
+    target: MemberNode
+    moved_at: float
+    copied_bytes: int = 0
+
+
 class Copies:
     """Owns each owner's newest artifact and its copies. Older ones go only after it is acknowledged.
 
@@ -62,10 +70,9 @@ class Copies:
         self._copy_sets: dict[str, CopySet] = {}
         self._owners_on: dict[str, dict[str, None]] = {}
         self._unfinished: dict[str, None] = {}  # Owners that lack a copy or an acknowledgement.
-        self._stranded: dict[str, None] = {}  # Owners for which nothing can be done until a node joins.
-        self._copying: dict[str, tuple[MemberNode, float]] = {}  # By owner, with the time to try elsewhere.
-        self._failed_at: dict[str, float] = {}  # By node: its last copy, if that failed.
-        self._zones: set[str] = set()  # When a node last came or went.
+        self._unsurveyed: list[str] = []  # The owners that this round of all has yet to look at.
+        self._next_survey_at = 0.0
+        self._copying: dict[str, _Copying] = {}  # By owner.
         self._may_prune = False
         self._spared: tuple[Artifact, list[str]] | None = None  # With the nodes that held it.
 
@@ -135,6 +142,15 @@ class Copies:
             if len(staying) < COPIES_WANTED or not is_safe:
                 self._unfinished[owner] = None
         return owners
+
+    def could_leave(self, node: str, takers: set[str]) -> bool:
+        """Whether copies on these nodes could still free some artifact from its need of that one."""
+        for copy_set in map(self._copy_sets.__getitem__, self._owners_on.get(node, ())):
+            staying, for_program = self._staying(copy_set), not is_run_id(copy_set.artifact.run)
+            is_safe = self.are_enough(staying & copy_set.noted.keys(), for_program)
+            if not is_safe and self.are_enough(staying | takers, for_program):
+                return True
+        return False
 
     def keep(
         self, artifact: Artifact, holders: Collection[str] = (), volumes: Sequence[Collection[str]] = ()
@@ -242,13 +258,7 @@ class Copies:
     def node_reported(self, member: MemberNode, copies: list[HeldCopy]) -> list[HeldCopy]:
         """These are all that the node has. Returns what `found` does."""
         self.node_died(member.info.id)
-        self._unfinished |= self._stranded
-        self._stranded.clear()
-        if (zones := self._membership.zones) != self._zones:
-            self._zones = zones
-            self._unfinished |= {
-                id: None for id, each in self._copy_sets.items() if self._lacking_zones(each)
-            }
+        self._next_survey_at = 0
         return self.found(member, copies)
 
     def found(self, member: MemberNode, copies: list[HeldCopy]) -> list[HeldCopy]:
@@ -263,14 +273,14 @@ class Copies:
         return [copy for copy in copies if copy.artifact.run not in self._copy_sets]
 
     def node_died(self, node: str) -> None:
-        self._zones &= self._membership.zones
         if self._owners_on.get(node):  # Copies from it have failed through no fault of their targets.
-            self._failed_at.clear()
+            for member in self._membership.live.values():
+                member.health.forget_failed_copies()
         for owner in self._owners_on.pop(node, ()):
             del self._copy_sets[owner].holders[node]
             self._copy_sets[owner].noted.pop(node, None)
             self._unfinished[owner] = None
-        self._copying = {owner: each for owner, each in self._copying.items() if each[0].info.id != node}
+        self._copying = {owner: each for owner, each in self._copying.items() if each.target.info.id != node}
 
     def copy_lost(self, node: str, artifact: Artifact) -> None:
         if (
@@ -284,7 +294,11 @@ class Copies:
 
     def answered(self, member: MemberNode, order: NoteCommit | CopyArtifact, succeeded: bool) -> None:
         owner = order.artifact.owner
-        if isinstance(order, CopyArtifact) and owner in self._copying and self._copying[owner][0] is member:
+        if (
+            isinstance(order, CopyArtifact)
+            and owner in self._copying
+            and self._copying[owner].target is member
+        ):
             del self._copying[owner]
         is_newest = self.recorded(owner) == order.artifact
         if not (copy_set := self._copy_sets.get(owner if is_newest else order.artifact.run)):
@@ -297,19 +311,25 @@ class Copies:
             copy_set.unpruned[member.info.id] = None
             self._prune(copy_set)
         elif succeeded:
-            self._failed_at.pop(member.info.id, None)
+            member.health.forget_failed_copies()
             self._add_holder(copy_set, member, noted=True)
         else:
             copy_set.third = None
             if isinstance(order, NoteCommit) or all(each.id in copy_set.holders for each in order.holders):
-                self._failed_at[member.info.id] = self._outbox.now
+                member.health.note_failed_copy(self._outbox.now)
             self.copy_lost(member.info.id, order.artifact)
             copy_set.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
 
     def repair(self) -> None:
-        """Call it as time passes."""
+        """Call it as time passes. Events only hasten it: every artifact is looked at again and again."""
         now = self._outbox.now
-        self._copying = {owner: copying for owner, copying in self._copying.items() if copying[1] > now}
+        self._give_up_stalled()
+        if not self._unsurveyed and now >= self._next_survey_at:
+            self._unsurveyed, self._next_survey_at = list(self._copy_sets), now + SURVEY_S
+        self._unfinished |= {
+            id: None for id in self._unsurveyed[-SURVEYED_PER_TICK:] if id in self._copy_sets
+        }
+        del self._unsurveyed[-SURVEYED_PER_TICK:]
         for owner in list(self._unfinished):
             copy_set = self._copy_sets[owner]
             self._acknowledge(copy_set)
@@ -319,61 +339,64 @@ class Copies:
             if owner in self._copying or now < copy_set.retry_at or len(self._copying) >= MAX_REPAIRS_AT_ONCE:
                 continue
             if target := self._target(copy_set):
-                self._copying[owner] = target, now + COPY_TIMEOUT_S
+                self._copying[owner] = _Copying(target, now)
+                sources = sorted(copy_set.holders.values(), key=lambda each: not each.health.can_be_read)
                 order = CopyArtifact(
-                    self.term, copy_set.artifact, copy_set.revision, self.holders(copy_set.artifact)
+                    self.term, copy_set.artifact, copy_set.revision, [each.info for each in sources]
                 )
                 self._outbox.at_once(Order(target.peer, order))
             elif not copy_set.waiters:
                 copy_set.third = None
                 self._prune(copy_set)
                 del self._unfinished[owner]
-                is_safe = len(copy_set.holders) >= COPIES_WANTED and len(self._hosts(copy_set)) >= 2
-                is_confirmed = self._copy_sets[copy_set.artifact.run].is_confirmed
-                if not (is_confirmed and is_safe and not self._lacking_zones(copy_set)):
-                    self._stranded[owner] = None
+
+    def _give_up_stalled(self) -> None:
+        """Such a copy still counts if it is finished after all."""
+        now = self._outbox.now
+        for owner, copying in list(self._copying.items()):
+            if (copied := copying.target.copied_bytes.get(owner, 0)) != copying.copied_bytes:
+                copying.copied_bytes, copying.moved_at = copied, now
+            elif now - copying.moved_at > COPY_STALL_S or not copying.target.health.can_be_read:
+                copying.target.health.note_failed_copy(now)
+                del self._copying[owner]
 
     def _target(self, copy_set: CopySet) -> MemberNode | None:
         """Where the next copy should go, if one is wanted and can be made."""
-        hosts, live, draining = self._hosts(copy_set), self._membership.live, self._membership.draining
-        all_hosts: Collection[str] = self._membership.hosts
-        if draining:
-            all_hosts = {member.info.host for id, member in live.items() if id not in draining}
-        new_host = len(hosts) < min(COPIES_WANTED, len(all_hosts))
-        is_short = len(self._staying(copy_set)) < min(COPIES_WANTED, len(live) - len(draining))
         if not copy_set.holders:
             return None
-        if not (is_short or (new_host and len(hosts) < 2) or self._lacking_zones(copy_set)):
+        hosts, live, closed = self._hosts(copy_set), self._membership.live, self._membership.closed_to_copies
+        needed_zones = self._lacking_zones(copy_set)
+        is_short = len(self._staying(copy_set)) < COPIES_WANTED
+        closed_on = Counter(live[id].info.host for id in closed)
+        open_hosts = (host for host, nodes in self._membership.hosts.items() if nodes > closed_on[host])
+        new_host = len(hosts) < COPIES_WANTED and any(host not in hosts for host in open_hosts)
+        if not (is_short or (new_host and len(hosts) < 2) or needed_zones):
             return self._runner_without_copy(copy_set)
         new_zones = self._membership.zones - self._zones_of(copy_set)
-        needed_zones = self._lacking_zones(copy_set)
-        preferred = (
-            [live[copy_set.third]] if copy_set.third in live and copy_set.third not in draining else []
-        )
-        failed_at, best = self._failed_at, None
+        preferred = [live[copy_set.third]] if copy_set.third in live else []
+        best = None
         for member in itertools.chain(preferred, self._membership.rotate()):
-            id, host, zone = member.info.id, member.info.host, member.info.zone
+            id, host, zone, health = member.info.id, member.info.host, member.info.zone, member.health
             is_near = new_host and host in hosts and zone not in new_zones
             if needed_zones and not is_short:
                 is_near = zone not in needed_zones
             # A node that learnt a revision before its return was durable could make the records seem old.
-            if id in copy_set.holders or is_near or not member.is_ready:
+            if id in copy_set.holders or id in closed or is_near or not member.is_ready:
                 continue
             shares_zone = bool(new_zones) and zone not in new_zones
-            cost = failed_at[id] if self._has_failed(id) else -1, shares_zone, self._machines[id].has_members
+            failed_at = health.copy_failed_at if health.has_failed_a_copy(self._outbox.now) else -1
+            cost = failed_at, shares_zone, self._machines[id].has_members
             if cost == (-1, False, False):
                 return member
             if not best or cost < best[0]:
                 best = cost, member
-        return best[1] if best else None
-
-    def _has_failed(self, node: str) -> bool:
-        return node in self._failed_at and self._outbox.now - self._failed_at[node] < SHUNNED_S
+        return best[1] if best else self._runner_without_copy(copy_set)
 
     def _runner_without_copy(self, copy_set: CopySet) -> MemberNode | None:
         member = self._membership.live.get(id := self.runner_of(copy_set.artifact.owner) or "")
-        is_spared = id in copy_set.holders or id in self._membership.draining or self._has_failed(id)
-        return member if member and member.is_ready and not is_spared else None
+        if not member or id in copy_set.holders or id in self._membership.closed_to_copies:
+            return None
+        return member if member.is_ready and not member.health.has_failed_a_copy(self._outbox.now) else None
 
     def _zones_of(self, copy_set: CopySet) -> set[str]:
         return {copy_set.holders[node].info.zone for node in self._staying(copy_set)}
@@ -386,7 +409,9 @@ class Copies:
         return {copy_set.holders[node].info.host for node in self._staying(copy_set)}
 
     def _staying(self, copy_set: CopySet) -> set[str]:
-        return copy_set.holders.keys() - self._membership.draining
+        """The holders that can be counted on."""
+        readable = {id for id, member in copy_set.holders.items() if member.health.can_be_read}
+        return readable - self._membership.draining
 
     def _will_do(self, holders: dict[str, NodeInfo], for_program: bool) -> bool:
         """A program can be submitted again, so it does not wait for a host that is away."""
@@ -455,4 +480,3 @@ class Copies:
         for node in copy_set.holders:
             del self._owners_on[node][owner]
         self._unfinished.pop(owner, None)
-        self._stranded.pop(owner, None)

@@ -112,10 +112,18 @@ class Draining:
         if owners := self._copies.depending_on(node):
             names = [f"run {id}" if id in self._runs.all else "a submitted program" for id in owners]
             text = f"checkpoint copies of {', '.join(list(dict.fromkeys(names))[:3])}"
-            if self._copies.are_enough(self._membership.live.keys() - self._membership.draining):
-                yield Remainder(node, text)
-            else:
-                yield Remainder(node, f"{text}, which need two other machines", True)
+            obstacle = self._obstacle_to_copies(node)
+            yield Remainder(node, text + obstacle, bool(obstacle))
+
+    def _obstacle_to_copies(self, node: str) -> str:
+        live, now = self._membership.live, self._outbox.now
+        if not self._copies.are_enough(others := live.keys() - self._membership.draining):
+            return ", which need two other machines"
+        sick = {id: why for id in sorted(others) if (why := live[id].health.obstacle_to_repair(now))}
+        if not sick or self._copies.could_leave(node, others - sick.keys()):
+            return ""
+        named = "; ".join(f"{id}: {why}" for id, why in list(sick.items())[:3])
+        return f", which too few other machines can take ({named})"
 
     def _held_by(self, job: Job, node: str) -> Iterator[Remainder]:
         silent = Remainder(node, f"word from job {job.record.id} about its rows")

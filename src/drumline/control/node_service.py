@@ -75,6 +75,7 @@ class NodeService:
                 self.node_died(former, "it has started again under another id")
         info = request.node if is_continuing else membership.join(request)
         member = membership.connect(info, call.peer, request.processor)
+        membership.note_ailments(member, request.ailments)
         self._outbox.reply(call, info.incarnation)
         if not is_continuing:
             self._jobs.tell_all(NodesChanged([info], []))
@@ -204,7 +205,9 @@ class NodeService:
         if note.caller.job in self._jobs.all:
             self._state.logs.note(note)
 
-    def _lease_ended(self, _: MemberNode, request: messages.LeaseEnded) -> None:
+    def _lease_ended(self, member: MemberNode, request: messages.LeaseEnded) -> None:
+        if request.ailments:
+            self._membership.note_ailments(member, request.ailments)
         if held := self._allocator.table.leases.get(request.lease):
             self._end_lease(held, "ended")
 

@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import secrets
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
@@ -45,6 +46,7 @@ from drumline.rpc.frames import Request
 log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
+ENDING_S = 0.5
 
 _MESSAGE_MODULES = (
     backup_messages,
@@ -56,6 +58,19 @@ _MESSAGE_MODULES = (
     move_messages,
     status_messages,
 )
+
+
+def _end_processes(orders: list[effects.EndProcesses]) -> None:
+    """Before anyone hears of those deaths, unless a node's folder hangs."""
+    threads = [
+        threading.Thread(target=end_processes_of, args=(Path(each.dir), each.pid), daemon=True)
+        for each in orders
+    ]
+    for thread in threads:
+        thread.start()
+    deadline = time.monotonic() + ENDING_S
+    for thread in threads:
+        thread.join(max(deadline - time.monotonic(), 0))
 
 
 class ControllerServer:
@@ -173,12 +188,12 @@ class ControllerServer:
             log.exception("a bug of the controller's own ends this term")
             self._writes.put_nowait(Write(changes))
             return self._writes.put_nowait(None)
+        _end_processes([each for each in decided if isinstance(each, effects.EndProcesses)])
         for effect in decided:
             if isinstance(effect, Write):
                 self._writes.put_nowait(effect)
                 continue
             if isinstance(effect, effects.EndProcesses):
-                end_processes_of(Path(effect.dir), effect.pid)
                 continue
             peer = effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
             if link := self._links.get(peer):

@@ -123,7 +123,7 @@ class StatusBoard:
 
     def _shunning(self, node: str) -> str | None:
         member = self._membership.live.get(node)
-        for caller, cause in member.shunned_by.items() if member else ():
+        for caller, cause in member.health.shunned_by.items() if member else ():
             job = self._jobs.all.get(caller.job)
             if job and job.record.state == "running" and job.record.attempt == caller.attempt:
                 return f"job {caller.job} shuns it: {cause}"

@@ -13,7 +13,7 @@ import itertools
 import logging
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -21,12 +21,13 @@ from pathlib import Path
 import xxhash
 
 from drumline.errors import DataLostError, Error, OutOfSpaceError
-from drumline.node.disk import off_loop
+from drumline.node.disk import CountedWork
+from drumline.node.repair import COPY_SILENCE_S, Repair
 from drumline.protocol.control_messages import HeldCopy
+from drumline.protocol.health_messages import DiskError
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
-    ListParts,
     Offer,
     PruneArtifacts,
     ReadOffered,
@@ -34,10 +35,11 @@ from drumline.protocol.node_messages import (
 )
 from drumline.protocol.store_messages import Range
 from drumline.protocol.types import Artifact
+from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
 from drumline.storage import artifact_files as files
-from drumline.storage.artifact_client import CHUNK_BYTES, stream_part
+from drumline.storage.artifact_client import CHUNK_BYTES
 from drumline.storage.artifact_files import ArtifactLayout, ArtifactManifest, PartExtent
 
 log = logging.getLogger(__name__)
@@ -45,9 +47,10 @@ log = logging.getLogger(__name__)
 SCRUB_INTERVAL_S = 30.0
 SCRUB_BYTES_PER_S = 5e6
 FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
-COPY_SILENCE_S = 10.0
 READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
+
+off_loop = CountedWork()
 
 # Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
 Source = Callable[[], AsyncIterator[bytes | memoryview]]
@@ -81,6 +84,17 @@ class CheckpointStore:
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
         self._draft_numbers = itertools.count()
+        self._repairs: dict[Artifact, tuple[Repair, asyncio.Task[None]]] = {}
+        self._tasks = BackgroundTasks()
+
+    @property
+    def copied_bytes(self) -> dict[str, int]:
+        """By owner, of its last copy that is under way."""
+        return {artifact.owner: repair.copied_bytes for artifact, (repair, _) in self._repairs.items()}
+
+    def work_done(self) -> int:
+        """It rises while the disk answers."""
+        return off_loop.done
 
     @property
     def copies(self) -> list[HeldCopy]:
@@ -126,26 +140,23 @@ class CheckpointStore:
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, order: CopyArtifact) -> None:
-        artifact, holders = order.artifact, order.holders
-        problem: Error = DataLostError(f"no holder of {artifact.owner} at step {artifact.step} is alive")
-        for holder in holders:
-            try:
-                parts = await self._pool.ask(holder.address, ListParts(artifact), COPY_SILENCE_S)
-                break
-            except Error as error:
-                problem = error
-        else:
-            raise DataLostError(str(problem))
-        nearest_first = [holder, *(other for other in holders if other != holder)]
-        sources: dict[str, list[Source]] = {
-            part.digest: [
-                partial(stream_part, self._pool, source, artifact, part.digest, COPY_SILENCE_S)
-                for source in nearest_first
-            ]
-            for part in parts
-        }
-        await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
+        """An order for a copy that is under way, as a new leader gives, joins it."""
+        artifact = order.artifact
+        if artifact not in self._repairs:
+            repair = Repair(self._pool, artifact)
+            self._repairs[artifact] = repair, self._tasks.spawn(self._copy(repair), is_awaited=True)
+        repair, copying = self._repairs[artifact]
+        repair.holders = list(order.holders)
+        await asyncio.shield(copying)
         await self.note_commit(artifact, order.revision)
+
+    async def _copy(self, repair: Repair) -> None:
+        try:
+            sizes = {part.digest: part.size for part in await repair.list_parts()}
+            sources = {digest: repair.sources(digest) for digest in sizes}
+            await self._store(ArtifactManifest(repair.artifact, sizes), sources)
+        finally:
+            del self._repairs[repair.artifact]
 
     async def note_commit(self, artifact: Artifact, revision: int) -> None:
         async with self._naming:
@@ -274,7 +285,7 @@ class CheckpointStore:
         if unused := [*(path for path in released if path not in self._users), *also_remove]:
             await off_loop(files.remove, unused)
 
-    async def _store(self, manifest: ArtifactManifest, sources: dict[str, list[Source]]) -> None:
+    async def _store(self, manifest: ArtifactManifest, sources: Mapping[str, Iterable[Source]]) -> None:
         if held := self._held.get(manifest.artifact):
             await self._verify(held)
             if self._is_held(held):
@@ -305,11 +316,11 @@ class CheckpointStore:
                     await self._release(list(layout.files), also_remove=list(drafts.values()))
 
     async def _write_drafts(
-        self, layout: ArtifactLayout, sources: dict[str, list[Source]], drafts: dict[Path, Path]
+        self, layout: ArtifactLayout, sources: Mapping[str, Iterable[Source]], drafts: dict[Path, Path]
     ) -> None:
         async def write_part(digest: str) -> None:
             extent = layout.parts[digest]
-            candidates = [*self._older_copies(digest), *sources[digest]]
+            candidates = itertools.chain(self._older_copies(digest), sources[digest])
             await _write_checked(extent._replace(path=drafts[extent.path]), digest, candidates)
 
         drafts[layout.path] = self._new_draft()
@@ -354,7 +365,7 @@ class CheckpointStore:
             raise
         except OSError as error:
             full = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
-            raise (OutOfSpaceError if full else Error)(
+            raise (OutOfSpaceError if full else DiskError)(
                 f"cannot write to {self._folder}: {error.strerror}"
             ) from None
 
@@ -370,7 +381,7 @@ async def _from_disk(extent: PartExtent) -> AsyncIterator[bytes]:
         raise DataLostError(str(error)) from None
 
 
-async def _write_checked(target: PartExtent, digest: str, sources: Sequence[Source]) -> None:
+async def _write_checked(target: PartExtent, digest: str, sources: Iterable[Source]) -> None:
     """Fill `target` from the first source whose bytes match the digest."""
     problem = "it is not held, and came with no source"
     for source in sources:

@@ -8,6 +8,8 @@ import msgspec
 
 from drumline import linux
 from drumline.cgroups import usable_cores
+from drumline.node import disk
+from drumline.node.ailments import Checkup
 from drumline.node.attempts import Attempts
 from drumline.node.checkpoint_store import CheckpointStore
 from drumline.node.config import NodeConfig
@@ -34,7 +36,7 @@ from drumline.protocol.control_messages import (
     Processor,
     Register,
 )
-from drumline.protocol.health_messages import LinkIsBusy, NodeIsFull
+from drumline.protocol.health_messages import DiskError, GetAilments, LinkIsBusy, NodeIsFull
 from drumline.protocol.insight_messages import Profile, TakeStacks
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
@@ -84,7 +86,7 @@ class NodeDaemon:
         self._config, self._folder, self._versions = config, folder, versions
         self._advertise = _advertised_host(config)
         self._stopping, self._tasks = stopping, BackgroundTasks()
-        self._attempts = Attempts()
+        self._attempts, self._checkup = Attempts(), Checkup(folder.checkpoints)
         self._last_assignment = (-1, -1)
         self._membership = membership = LeaderSession(self, folder, config.controllers, key)
         self._processes = Processes()
@@ -103,7 +105,7 @@ class NodeDaemon:
             self._wards,
             self._site_of,
             self._check_caller,
-            lambda lease: membership.notify(LeaseEnded(lease)),
+            self._report_lease_end,
         )
         self._store.shortages.on_refusal = lambda job, size: self._workers.tell_programs(
             NodeIsFull(config.id, size), job
@@ -147,7 +149,8 @@ class NodeDaemon:
         self._routes.add(
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
         )
-        self._routes.add(LookAtPaths, lambda _, request: asyncio.to_thread(states_of, request.paths))
+        self._routes.add(LookAtPaths, lambda _, request: disk.look_apart(states_of, tuple(request.paths)))
+        self._routes.add(GetAilments, lambda *_: self._checkup.ailments)
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
         self._routes.add(CheckArtifact, lambda _, request: self._checkpoints.check(request.artifact))
@@ -177,6 +180,7 @@ class NodeDaemon:
             serve(self._gate, self._routes)
             self._tasks.spawn(self._checkpoints.scrub_forever())
             self._tasks.spawn(self._checkpoints.recheck_forever())
+            self._tasks.spawn(self._checkup.watch_disk(self._checkpoints.work_done))
             self._tasks.spawn(self._report_unnoted_copies())
             self._tasks.spawn(self._memory.run(self._workers.processes))
             self._tasks.spawn(self._usage.run(self._workers.processes))
@@ -207,6 +211,7 @@ class NodeDaemon:
             was_stopped=self._folder.was_stopped,
             term_id=self._folder.allegiance.term_id,
             reach=linux.signal_reach(),
+            ailments=self._checkup.ailments,
         )
 
     def on_registered(self, request: Register, incarnation: int) -> None:
@@ -228,6 +233,8 @@ class NodeDaemon:
             self._memory.spare_bytes,
             self._usage.free_disk_bytes,
             self._usage.worker_memory_bytes,
+            self._checkup.ailments,
+            self._checkpoints.copied_bytes,
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
@@ -244,6 +251,10 @@ class NodeDaemon:
     def on_pulse(self, alive_at: float) -> None:
         """On any thread. A node that counts as alive must keep its workers too."""
         self._wards.renew(alive_at)
+
+    def _report_lease_end(self, lease: str) -> None:
+        ailments = self._checkup.ailments
+        self._membership.notify(LeaseEnded(lease, ailments if ailments.workers else None))
 
     async def _report_driver_end(self, end: DriverEnded) -> None:
         # Whatever stops the node signals its programs too. One that then exits with 0 has not finished.
@@ -289,6 +300,8 @@ class NodeDaemon:
     async def _hold_artifact(self, _: Connection, request: HoldArtifact) -> None:
         if request.caller:
             self._check_caller(request.caller)
+        if self._checkup.disk == "does not answer":  # Or requests would pile up behind it.
+            raise DiskError(f"the disk of node {self._config.id} does not answer")
         if request.first_unsaved and request.first_unsaved != request.artifact:
             await self._checkpoints.drop_unsaved(request.first_unsaved, request.artifact)
         await self._checkpoints.hold(request.artifact, request.parts, request.offer)

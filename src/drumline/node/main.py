@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import threading
 from functools import cache
 from pathlib import Path
 from typing import NoReturn
@@ -11,8 +12,9 @@ import msgspec
 import uvloop
 
 from drumline import linux
-from drumline.daemons import allow_many_files, call_on_stop, keep_log_short, start_logging
+from drumline.daemons import allow_many_files, call_on_stop, start_logging, tend_log
 from drumline.errors import Error
+from drumline.node import disk
 from drumline.node.config import NodeConfig
 from drumline.node.daemon import NodeDaemon
 from drumline.node.folder import NodeFolder
@@ -59,19 +61,19 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
         config.lifeline_fd,
         on_sigterm=lambda: stop(may_drain=True) if config.obeys_sigterm else stopping.set(),
     )
-    keep_log_short(config.log_file)
+    tend_log(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
     mark_as_node(folder.path)
     node = NodeDaemon(config, folder, key, versions, stopping)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop())
     await (stopping if config.obeys_sigterm else at_once).wait()
+    threading.Timer(DRAIN_S + SHUTDOWN_S, os._exit, [0]).start()  # Clearing a folder that hangs never ends.
     if not at_once.is_set():
         either = asyncio.create_task(node.drain()), asyncio.create_task(at_once.wait())
         await asyncio.wait(either, timeout=DRAIN_S, return_when=asyncio.FIRST_COMPLETED)
     if running.cancel():
-        folder.note_stopping()
-        await asyncio.wait([running], timeout=SHUTDOWN_S)
+        await asyncio.wait([running, disk.off_loop(folder.note_stopping)], timeout=SHUTDOWN_S)
     else:
         running.result()
 
@@ -91,5 +93,7 @@ def run(config: NodeConfig) -> NoReturn:
         uvloop.new_event_loop().run_until_complete(_serve(config, token.encode(), versions))
     except (Error, OSError) as error:
         log.error("the node cannot run: %s", error)
+        logging.shutdown()
         os._exit(1)
+    logging.shutdown()
     os._exit(0)  # Without waiting for a thread that is stuck on the disk.

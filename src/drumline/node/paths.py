@@ -8,7 +8,7 @@ from pathlib import PurePath
 from drumline.protocol.node_messages import PathState
 
 
-def states_of(paths: list[str]) -> list[PathState]:
+def states_of(paths: tuple[str, ...]) -> list[PathState]:
     return [_state_of(PurePath(path)) for path in paths]
 
 

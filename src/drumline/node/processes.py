@@ -5,6 +5,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 from typing import Any, NamedTuple
 
 from drumline import linux
@@ -12,6 +13,17 @@ from drumline.protocol.node_messages import EndCause, Overuse
 
 STOP_CHECK_INTERVAL_S = 0.25
 STOP_CHECKS_BEFORE_KILL = 3
+# `Popen` returns only after the child's `chdir` and `exec`, so those that may hang are left to this.
+_DETOUR = """
+import os, sys
+with open("/proc/self/environ", "rb") as given:  # Python has added to its own.
+    variables = dict(each.split(b"=", 1) for each in given.read().split(b"\\0") if each.find(b"=") > 0)
+try:
+    os.chdir(path := sys.argv[1]) if sys.argv[1] else None
+    os.execvpe(path := sys.argv[2], sys.argv[2:], variables)
+except OSError as error:
+    sys.exit(str(OSError(error.errno, error.strerror, path)))
+"""
 
 
 class Exit(NamedTuple):
@@ -78,7 +90,10 @@ class Processes:
         self._watched: dict[int, Process] = {}
         self._next_check: asyncio.TimerHandle | None = None
 
-    def start(self, command: list[str], **options: Any) -> Process:
+    def start(self, command: list[str], cwd: str | os.PathLike[str] = "", **options: Any) -> Process:
+        """It waits for no folder and no program but the node's own Python."""
+        if cwd or command[0] != sys.executable:
+            command = [sys.executable, "-I", "-S", "-c", _DETOUR, os.fspath(cwd), *command]
         child = subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
         child.returncode = 0  # Keeps `subprocess` from reaping it behind our back.
         return self.watch(child.pid)

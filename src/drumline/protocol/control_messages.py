@@ -58,6 +58,16 @@ class Processor(Struct, frozen=True):
     has_hyperthreads: bool = False
 
 
+DiskAilment = Literal["is full", "refuses writes", "does not answer"]
+
+
+class Ailments(Struct, frozen=True, array_like=True):
+    """What a node knows to be wrong with it. Being busy is not."""
+
+    disk: DiskAilment | None = None
+    workers: str | None = None  # Why its last worker could not start, if that was lately.
+
+
 class Register(Request[int], id=101):
     """Returns the node's incarnation. If that is not `node.incarnation`, the node was dead: it ends its
     workers and drivers, and keeps its objects and copies. A new process presents incarnation 0.
@@ -79,6 +89,7 @@ class Register(Request[int], id=101):
     was_stopped: bool = False  # The node's last process was told to end, and did not crash.
     term_id: str = ""  # Of `highest_term`.
     reach: str = ""  # Its `signal_reach`.
+    ailments: Ailments = Ailments()
 
 
 # What a producer waits for: a disk that takes its object, or spills that are making room in the store.
@@ -118,12 +129,15 @@ class Heartbeat(Request[Heard], id=102):
     spare_memory_bytes: int | None = None
     free_disk_bytes: int | None = None
     worker_memory_bytes: int | None = None
+    ailments: Ailments = Ailments()
+    copied_bytes: dict[str, int] = {}  # So far, by the owner of each artifact that it was ordered to copy.
 
 
 class LeaseEnded(Request[None], id=103):
     """Its worker is gone, or never started in time."""
 
     lease: str
+    ailments: Ailments | None = None  # If any. Its slots may be granted before the next heartbeat.
 
 
 class DriverEnded(Request[None], id=104):

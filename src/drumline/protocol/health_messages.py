@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from drumline.errors import Error
+from drumline.protocol.control_messages import Ailments
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
@@ -69,3 +71,11 @@ class Swallow(Request[bool], id=656):
     """To a store address. So many bytes follow, which it reads and drops."""
 
     size: int
+
+
+class GetAilments(Request[Ailments], id=657):
+    """To a node, from a writer that it keeps waiting."""
+
+
+class DiskError(Error):
+    """A node's disk refuses writes or does not answer, though it may have room."""

@@ -3,9 +3,12 @@
 import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 from drumline import linux
+
+TOO_LATE_S = 2.0  # The node may have rejoined since, and have new workers.
 
 
 def _mark_of(folder: Path, pid: int) -> Path:
@@ -23,7 +26,10 @@ def end_processes_of(folder: Path, node_pid: int) -> None:
     """Does nothing unless that pid is the folder's node here too. The node itself lives, and can rejoin."""
     killed: set[int] = set()
     with contextlib.suppress(OSError):
+        began_at = time.monotonic()
         _mark_of(folder, node_pid).stat()
+        if time.monotonic() - began_at > TOO_LATE_S:
+            return
         while found := set(linux.descendants([node_pid])) - killed:
             killed |= found
             for pid in found:

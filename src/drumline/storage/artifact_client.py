@@ -10,6 +10,7 @@ from typing import Any
 import xxhash
 
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
+from drumline.protocol.health_messages import DiskError, GetAilments
 from drumline.protocol.node_messages import ArtifactPart, CheckArtifact, HoldArtifact, Offer, ReadPart
 from drumline.protocol.separation import Separation, separation, to_separate
 from drumline.protocol.types import Artifact, Caller, NodeInfo
@@ -17,6 +18,7 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError, FencedError
 from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.retry import every
 
 COPIES = 2
 CHUNK_BYTES = 2**20  # Larger buffers come in fresh pages, which cost more than the copying.
@@ -24,6 +26,7 @@ READ_SILENCE_S = 3.0
 HEDGE_AFTER_S, HEDGE_BYTES_PER_S = 1.5, 50e6
 HOLD_LIMIT_S, HOLD_LIMIT_BYTES_PER_S = 60.0, 1e6
 MAX_SOURCE_FAILURES = 3
+AILMENTS_POLL_S = 0.5
 _DAMAGED = "its copy is damaged"
 
 
@@ -66,7 +69,7 @@ async def store_artifact(
 
     They are on two hosts and in two zones if `nodes` are, which may take a third if a host is in two zones.
     They are not `busy` if others will do. A node that fails is replaced. If one is silent, another is
-    asked too. `on_full` hears of each that has no room, and a zone with only such nodes is left out.
+    asked too. `on_full` hears of each whose disk is full or sick, and a zone with only those is left out.
 
     Raises `FencedError`; `DataLostError` if a part's sources cannot be read;
     `OutOfSpaceError`; or `ClusterUnavailableError` if too few nodes answer.
@@ -79,9 +82,16 @@ async def store_artifact(
     untried = _in_order_of_choice(nodes, artifact.owner, prefer, busy)
     asked: dict[asyncio.Task[None], NodeInfo] = {}
     overdue: set[NodeInfo] = set()
+    watched: dict[asyncio.Task[None], NodeInfo] = {}
     holders: list[NodeInfo] = []
     failures: list[Error] = []
     unsent = math.inf
+
+    def leave_out(node: NodeInfo) -> None:
+        if node in with_room:
+            on_full(node.id)
+            with_room.remove(node)
+
     with BackgroundTasks() as tasks:
         while not holders or separation(holders) != goal:
             for node in to_separate([*holders, *(set(asked.values()) - overdue)], untried):
@@ -91,14 +101,21 @@ async def store_artifact(
             if not asked or loop.time() >= deadline or unreadable >= MAX_SOURCE_FAILURES:
                 raise _first_cause(failures, goal)
             timeout_s = min(hedge_after_s, deadline - loop.time())
-            done, _ = await asyncio.wait(asked, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait(
+                [*asked, *watched], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+            )
             before, unsent = unsent, sum(pool.unsent_bytes(node.address) for node in asked.values())
             if not done and 0 < unsent < before:  # The link is slow, and more requests would only share it.
                 deadline += timeout_s
             elif not done:
+                for node in set(asked.values()) - overdue if goal.zones > 1 else ():
+                    watched[tasks.spawn(_until_disk_is_sick(pool, node))] = node
                 overdue.update(asked.values())
                 hedge_after_s *= 2  # If every disk is slow, more requests only slow them further.
             for task in done:
+                if task in watched:
+                    leave_out(watched.pop(task))  # Its copy still counts, if it comes.
+                    continue
                 node = asked.pop(task)
                 try:
                     task.result()
@@ -107,11 +124,18 @@ async def store_artifact(
                     raise
                 except Error as error:
                     failures.append(error)
-                    if isinstance(error, OutOfSpaceError):
-                        on_full(node.id)
-                        with_room.remove(node)
-                        goal = goal._replace(zones=separation(with_room).zones)
+                    if isinstance(error, OutOfSpaceError | DiskError):
+                        leave_out(node)
+            if len(with_room) < len(nodes):
+                goal = goal._replace(zones=separation({*with_room, *holders}).zones)
     return [node.id for node in to_separate([], holders)]
+
+
+async def _until_disk_is_sick(pool: ConnectionPool, node: NodeInfo) -> None:
+    async for _ in every(AILMENTS_POLL_S):
+        with contextlib.suppress(Error):
+            if (await pool.call(node.address, GetAilments())).disk:
+                return
 
 
 async def store_volumes(

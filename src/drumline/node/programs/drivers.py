@@ -60,6 +60,13 @@ def _may_enter(folder: str) -> bool:
     return os.path.isdir(folder) and os.access(folder, os.X_OK)
 
 
+async def _is_there(folder: str) -> bool:
+    try:
+        return await asyncio.wait_for(disk.look_apart(_may_enter, folder), HUNG_DISK_S)
+    except TimeoutError:
+        raise OSError(f"its working folder {folder} does not answer") from None
+
+
 def _hold_descendants(links: list[socket.socket]) -> None:
     linux.adopt_orphans()
     for link in links:
@@ -164,6 +171,7 @@ class Drivers:
             variables = sealed_variables.unseal(variables, key)
         own = as_variables(program.libraries) | path_for(python, variables) if program.libraries else {}
         await asyncio.wait_for(disk.off_loop(program_files.unpack, archive, unpacked), LONGEST_UNPACKING_S)
+        working_dir = program.working_dir if await _is_there(program.working_dir) else unpacked
         await self._wards.prepare()
         if self._assigned.get(caller) is not driver:
             await disk.off_loop(shutil.rmtree, unpacked, True)
@@ -190,7 +198,7 @@ class Drivers:
                     str(unpacked / program.script),
                     *program.arguments,
                 ],
-                cwd=program.working_dir if _may_enter(program.working_dir) else unpacked,
+                cwd=working_dir,
                 env=libc_shim.added_to(environment) if link else environment,
                 stdout=output,
                 stderr=output,

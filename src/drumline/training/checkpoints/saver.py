@@ -213,9 +213,8 @@ class Saver:
             len(zones := {node.zone for node in nodes if node.id in self._holders[0]})
             < separation(nodes).zones
         ):
-            text = (
-                f"is saved only in zone {zones.pop()!r} for now, since the disks of the other zones are full"
-            )
+            why = "the disks of the other zones are full or sick"
+            text = f"is saved only in zone {zones.pop()!r} for now, since {why}"
             self._owner.warn_once("one zone", text)
         self._owner.on_saved(artifact)
         return artifact

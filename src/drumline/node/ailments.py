@@ -1,0 +1,63 @@
+"""What a node finds wrong with itself, for its heartbeats. See journal/one-health-record.md."""
+
+import asyncio
+import errno
+import logging
+import math
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from drumline.node import disk
+from drumline.protocol.control_messages import NODE_RETURN_S, Ailments, DiskAilment
+
+log = logging.getLogger(__name__)
+
+PROBE_INTERVAL_S = 5.0
+LOOK_S, SILENT_LOOKS = 1.0, 10  # They are counted, not timed: while the whole node is paused there are none.
+
+
+class Checkup:
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self.disk: DiskAilment | None = None
+        self._failed_start: tuple[str | None, float] = None, -math.inf
+
+    @property
+    def ailments(self) -> Ailments:
+        problem, at = self._failed_start
+        return Ailments(self.disk, problem if time.monotonic() - at < NODE_RETURN_S else None)
+
+    def note_start(self, problem: str | None) -> None:
+        """Of a worker. A failure lapses, so that the node is tried again."""
+        self._failed_start = problem, time.monotonic()
+
+    async def watch_disk(self, work_done: Callable[[], int]) -> None:
+        """A disk on which other work still gets done is only busy."""
+        while True:
+            probe, looks, done = disk.off_loop(_probe, self._folder), 0, work_done()
+            while not (await asyncio.wait([probe], timeout=LOOK_S))[0]:
+                looks, done = looks + 1 if done == work_done() else 0, work_done()
+                if looks >= SILENT_LOOKS or self.disk == "does not answer":
+                    self._note_disk("does not answer" if looks >= SILENT_LOOKS else None)
+            self._note_disk(probe.result())
+            await asyncio.sleep(LOOK_S if self.disk else PROBE_INTERVAL_S)
+
+    def _note_disk(self, ailment: DiskAilment | None) -> None:
+        if ailment != self.disk:
+            log.warning("the disk of %s %s", self._folder, ailment or "works again")
+        self.disk = ailment
+
+
+def _probe(folder: Path) -> DiskAilment | None:
+    """With a file that has no name, so that nothing is left. Where there are none, only silence shows."""
+    try:
+        with open(os.open(folder, os.O_TMPFILE | os.O_WRONLY, 0o600), "wb", buffering=0) as file:
+            file.write(bytes(4096))
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            return "is full"
+        if error.errno in (errno.EROFS, errno.EIO, errno.EUCLEAN, errno.EACCES, errno.ESTALE):
+            return "refuses writes"
+    return None
