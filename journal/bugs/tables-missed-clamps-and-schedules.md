@@ -9,5 +9,4 @@ copy in a variable could no longer be saved.
 A scheduler changed the anchor's `lr`, which nothing read. Following it needs a base rate, which `OneCycleLR` and a warm-up from zero leave
 ambiguous, and `average_gradients` sends the update before the optimiser's step. So it is refused unless the loop sets `table.rate`.
 
-`torch.from_numpy(grad.numpy()).clamp_()` is still open. PyTorch writes to a read-only array, the new tensor has its own counter, and the value stays
-the same, so nothing is left to compare. Wrapping `from_numpy` would recognise only one way to share memory, and refusing `numpy()` would stop loops that log gradients.
+What was left is in [a clamp through NumPy](table-clamped-through-numpy.md).

@@ -185,6 +185,18 @@ def test_each_accumulated_batch_is_weighed_by_its_own_rows():
     assert -slope == pytest.approx(sum(b / (a + b) for a, b in lengths) / 3)
 
 
+def test_more_steps_within_an_epoch_give_the_bits_of_one_accumulating_run():
+    from drumline.lightning import Trainer
+
+    def fit(gang, steps):
+        Trainer(gang, batch_size=3, max_steps=steps, accumulate_grad_batches=2).fit(model := line())
+        return model.slope.item(), gang._tracker.gradient_weights.state()[0]
+
+    assert train(lambda gang: fit(gang, 1), name="raised").values[0][1] is None
+    resumed = train(lambda gang: fit(gang, 7), name="raised", resume=True)
+    assert resumed.values == train(lambda gang: fit(gang, 7)).values
+
+
 def test_more_epochs_do_not_undo_an_early_stop():
     def fit(gang, epochs):
         from lightning.pytorch.callbacks import LambdaCallback

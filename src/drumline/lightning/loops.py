@@ -174,6 +174,7 @@ class FitLoop(_FitLoop):
         self._settings.apply()
         self._go_on_from_end()
         if loop.done:
+            self._gang._tracker.gradient_weights.take_back_batch()  # A longer run gets it again.
             return False
         for timer in (timers := self._timers()):
             timer._offset += self._clock.elapsed_s - timer.time_elapsed()

@@ -10,6 +10,7 @@ from lightning.pytorch.trainer.states import TrainerFn
 
 from drumline.lightning.logs import batch_rows
 from drumline.torch import average_gradients, weigh_by_rows
+from drumline.torch.accumulation import is_weighed_already
 from drumline.training.member.handle import Gang
 
 
@@ -46,7 +47,11 @@ class _Strategy(DDPStrategy):
             if 0 < min(lengths) < max(lengths):
                 closure_loss = closure_loss * (rows * gang.size / sum(lengths))
                 gang._tracker.gradient_weights.add_batch(max(lengths) - rows)
-        return super().backward(closure_loss, *arguments, **options)
+        before = is_weighed_already.set(module.automatic_optimization)
+        try:
+            return super().backward(closure_loss, *arguments, **options)
+        finally:
+            is_weighed_already.reset(before)
 
     def post_backward(self, closure_loss: torch.Tensor) -> None:
         """DDP averages only the parameters that were trainable when it wrapped the model."""

@@ -1,5 +1,7 @@
 """PyTorch on a gang. Needs the `torch` extra."""
 
+from drumline.runtime.context import in_worker
+from drumline.torch.accumulation import follow_backward_passes
 from drumline.torch.embeddings import Embedding, EmbeddingBag
 from drumline.torch.gradients import average_gradients, weigh_by_rows
 from drumline.torch.pieces import shared_backward
@@ -13,3 +15,6 @@ __all__ = [
     "shared_backward",
     "weigh_by_rows",
 ]
+
+if in_worker():
+    follow_backward_passes()

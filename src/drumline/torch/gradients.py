@@ -9,11 +9,14 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
 
-from drumline.torch.means import OVERLAP_FROM_BYTES, Term, is_wide, weighted_means
+from drumline.torch.accumulation import count_by_rows
+from drumline.torch.flat import is_wide
+from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.table_gradients import tables_among
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.determinism.torch_seeds import end_set_up
 from drumline.training.member.handle import Gang
+from drumline.training.member.loop.gradient_weights import EQUAL, Weight
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
 _held: list[tuple[torch.Tensor, torch.futures.Future[torch.Tensor]]] = []  # Buckets of this backward pass.
@@ -29,10 +32,13 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     or `None`, and outside a batch, ranks count equally if no batch has passed. A parameter that no counted
     rank has a gradient for gets `None`, so that optimisers skip it. Sparse gradients stay sparse.
 
+    If several batches have had a backward pass each, each batch is weighted by its own rows.
+
     If the ranks' parameters differ in the first step that calls this, all take those of rank 0. If they
     drift apart later, the run stops.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
+    count_by_rows(parameters, gang._tracker.gradient_weights)
     weight, is_first = gang._gradient_weight(module)
     if is_first and module not in _compared:
         end_set_up()
@@ -41,9 +47,9 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     gang._one_model.share(module, torch.nn.Module.named_parameters)
 
     for table in (sharded := tables_among(parameters) if gang._steps.tables.all else []):
-        table.before_average(weight if gang.batch_rows is None else gang.batch_rows)
+        table.before_average(weight.rows if gang.batch_rows is None else gang.batch_rows)
     tables = _sparse_tables(module)
-    terms = [Term(each, each.grad if weight else None, id(each) in tables) for each in parameters]
+    terms = [Term(each, each.grad if weight.factor else None, id(each) in tables) for each in parameters]
     for parameter, mean in zip(parameters, weighted_means(gang, terms, weight), strict=True):
         parameter.grad = mean
     for table in sharded:
@@ -60,10 +66,10 @@ def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.
 
 def weigh_equally(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:
     """What DDP does without a hook, for a model whose sparse buckets should share one exchange."""
-    return _average_bucket(gang, bucket, 1)
+    return _average_bucket(gang, bucket, EQUAL)
 
 
-def _average_bucket(gang: Gang, bucket: GradBucket, weight: int) -> torch.futures.Future[torch.Tensor]:
+def _average_bucket(gang: Gang, bucket: GradBucket, weight: Weight) -> torch.futures.Future[torch.Tensor]:
     gradients, use = bucket.buffer(), gang._table_use
     # DDP gives each table a bucket of its own. They wait for the last, as do those too small to overlap.
     if use and (gradients.is_sparse or (use.touched and gradients.nbytes < OVERLAP_FROM_BYTES)):
@@ -77,32 +83,33 @@ def _average_bucket(gang: Gang, bucket: GradBucket, weight: int) -> torch.future
     if bucket.is_last():
         _average_held(gang, weight)
     if gradients.is_sparse:
-        total = max(sum(gang.all_gather(weight)), 1)
-        gradients = gradients * (weight / total) if weight else torch.zeros_like(gradients)
+        total = max(sum(gang.all_gather(weight.rows)), 1)
+        gradients = gradients * (weight.factor / total) if weight.factor else torch.zeros_like(gradients)
         summed = dist.all_reduce(gradients, async_op=True).get_future()
         return cast(torch.futures.Future[torch.Tensor], summed.then(lambda _: gradients))
 
     # The total weight travels as the last element.
     sums = torch.empty(len(gradients) + 1, dtype=torch.promote_types(gradients.dtype, torch.float32))
-    sums[-1] = weight
-    if weight:
-        torch.mul(gradients.to(sums.dtype), weight, out=sums[:-1])
+    sums[-1] = weight.rows
+    if weight.factor:
+        torch.mul(gradients.to(sums.dtype), weight.factor, out=sums[:-1])
     else:
         sums.zero_()
     summed = dist.all_reduce(sums, async_op=True).get_future()
     return cast(
         torch.futures.Future[torch.Tensor],
-        summed.then(lambda _: torch.div(sums[:-1], max(sums[-1].item(), 1), out=gradients)),
+        summed.then(lambda _: torch.div(sums[:-1], max(sums[-1].item().real, 1), out=gradients)),
     )
 
 
-def _average_held(gang: Gang, weight: int) -> None:
+def _average_held(gang: Gang, weight: Weight) -> None:
     """Each precision has a sum of its own, so that a gradient's bits do not depend on its bucket."""
     held, _held[:] = _held[:], []
     for wide in sorted({is_wide(gradients) for gradients, _ in held}):
         buckets = [each for each in held if is_wide(each[0]) == wide]
         terms = [
-            Term(each, each if weight else torch.zeros_like(each), each.is_sparse) for each, _ in buckets
+            Term(each, each if weight.factor else torch.zeros_like(each), each.is_sparse)
+            for each, _ in buckets
         ]
         for (_, future), mean in zip(buckets, weighted_means(gang, terms, weight), strict=True):
             future.set_result(cast(torch.Tensor, mean))

@@ -10,9 +10,11 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from drumline.torch.flat import flat_size, flat_type, flatten, unflatten
 from drumline.torch.rows import distinct, unite, worth_narrowing
 from drumline.training.checkpoints.format import Touched
 from drumline.training.member.handle import Gang
+from drumline.training.member.loop.gradient_weights import EQUAL, Weight
 
 # A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
 # By default, only the last bucket of a backward pass is smaller, and it has nothing left to overlap with.
@@ -27,17 +29,17 @@ class Term(NamedTuple):
     is_table: bool
 
 
-def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> list[Tensor | None]:
+def weighted_means(gang: Gang, terms: Sequence[Term], counted: Weight | None) -> list[Tensor | None]:
     """A mean is sparse if no rank's gradient is dense, and None if no rank has one. No weight gives sums.
 
     Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
     a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
     """
-    use, is_sum, weight = gang._table_use, weight is None, 1 if weight is None else weight
-    dtype = np.dtype(np.float64 if any(is_wide(each.like) for each in terms) else np.float32)
+    use, is_sum, (weight, rows) = gang._table_use, counted is None, counted or EQUAL
+    dtype = flat_type(each.like for each in terms)
     has_rows = [use is not None and _has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
-    sizes = [0 if each.is_table else each.like.numel() * (1 + each.like.is_complex()) for each in terms]
+    sizes = [0 if each.is_table else flat_size(each.like) for each in terms]
     sent: dict[int, np.ndarray] = {}  # The rows of the tables that are not sent whole.
     if use is not None and tables:
         key = use.key(str([list(terms[index].like.shape) for index in tables]), gang._steps.place)
@@ -57,8 +59,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
     others: dict[int, Tensor] = {}
     for index, ((like, gradient, is_table), span) in enumerate(zip(terms, spans, strict=True)):
         if gradient is not None and gradient.layout == torch.strided and (has_rows[index] or not is_table):
-            _shaped_like(like, span).copy_(gradient.detach())
-            torch.from_numpy(span).mul_(weight)
+            flatten(like, gradient, weight, span)
             counts[index] = 1
             continue
         span.fill(-0.0 if has_rows[index] else 0.0)
@@ -68,7 +69,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
         elif gradient is not None:
             others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
             counts[index] = gang.size + 1
-    sums[-1] = weight
+    sums[-1] = rows
     gang.all_reduce(sums, out=sums)
     total = 1 if is_sum else max(float(sums[-1]), 1)
     gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
@@ -80,7 +81,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
         if counts[index] % (gang.size + 1):
             torch.from_numpy(span).div_(total)
             touched[index] = len(like) if is_table else 0
-            parts.append(torch.empty_like(like).copy_(_shaped_like(like, span)))
+            parts.append(unflatten(like, span))
         elif has_rows[index] and row_counts[index]:
             parts.append(mean := _sparse_mean(like, span, sent.get(index), total))
             touched[index] = mean._nnz()
@@ -88,10 +89,6 @@ def weighted_means(gang: Gang, terms: Sequence[Term], weight: int | None) -> lis
     if use is not None and tables:
         use.touched[key] = Touched([touched[index] for index in tables], most)
     return means
-
-
-def is_wide(tensor: Tensor) -> bool:
-    return tensor.dtype in (torch.float64, torch.complex128)
 
 
 def _choose_rows(
@@ -152,9 +149,3 @@ def _sum(terms: list[Tensor]) -> Tensor:
     """In a fixed order, so that all ranks get the same bits. Only a dense sum can take both kinds."""
     total = reduce(torch.add, sorted(terms, key=lambda term: term.layout != torch.strided))
     return total.coalesce() if total.is_sparse else total
-
-
-def _shaped_like(like: Tensor, span: np.ndarray) -> Tensor:
-    return torch.from_numpy(span.view(f"c{2 * span.itemsize}") if like.is_complex() else span).view(
-        like.shape
-    )

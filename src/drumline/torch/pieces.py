@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import cache
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from drumline.errors import GangFailedError
+from drumline.torch.flat import flat_size, flat_type, flatten, unflatten
 from drumline.training.member.handle import Gang
 from drumline.training.member.loop.epoch import Batch
 
@@ -30,20 +32,19 @@ def shared_backward(
     idle = _stepped_without_gradient()
     for parameter in parameters if idle else ():
         idle.pop(parameter, None)
-    sizes = [parameter.numel() for parameter in parameters]
-    dtype = np.float64 if any(parameter.dtype == torch.float64 for parameter in parameters) else np.float32
+    ends, dtype = list(accumulate(map(flat_size, parameters), initial=0)), flat_type(parameters)
 
     def sums_of(rows: Batch) -> np.ndarray:
         """The gradients times the rows, a count for each parameter, the loss times the rows, and the rows."""
-        sums = np.zeros(sum(sizes) + len(sizes) + 2, dtype)
+        sums = np.zeros(ends[-1] + len(parameters) + 2, dtype)
         if count := len(next(iter(rows.values()))):
             mean = loss(rows)
             gradients = _gradients(mean, parameters)
-            *pieces, rest = torch.from_numpy(sums).split([*sizes, len(sizes) + 2])  # type: ignore[no-untyped-call]
-            for piece, gradient in zip(pieces, gradients, strict=True):
+            *spans, rest = np.split(sums, ends[1:])
+            for parameter, gradient, span in zip(parameters, gradients, spans, strict=True):
                 if gradient is not None:
-                    torch.mul(gradient.to_dense().reshape(-1).to(piece.dtype), count, out=piece)
-            rest.numpy()[:] = [*(each is not None for each in gradients), mean.item() * count, count]
+                    flatten(parameter, gradient.to_dense(), count, span)
+            rest[:] = [*(each is not None for each in gradients), mean.item() * count, count]
         return sums
 
     sums_of.__wrapped__ = loss  # type: ignore[attr-defined]
@@ -52,9 +53,9 @@ def shared_backward(
     gang._one_model.share(module, torch.nn.Module.named_parameters)
     sums = gang.map_reduce(sums_of, batch, piece_rows)
     sums /= max(sums[-1], 1)
-    *pieces, uses = torch.from_numpy(sums).split([*sizes, len(sizes) + 2])  # type: ignore[no-untyped-call]
-    for parameter, piece, is_used in zip(parameters, pieces, uses.tolist(), strict=False):
-        parameter.grad = piece.view(parameter.shape).to(parameter.dtype) if is_used else None
+    *spans, uses = np.split(sums, ends[1:])
+    for parameter, span, is_used in zip(parameters, spans, uses.tolist(), strict=False):
+        parameter.grad = unflatten(parameter, span) if is_used else None
     return float(sums[-2])
 
 

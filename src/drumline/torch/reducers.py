@@ -13,7 +13,8 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from drumline.torch.gradients import never_held, weigh_equally
+from drumline.torch.accumulation import count_by_rows
+from drumline.torch.gradients import never_held, weigh_by_rows, weigh_equally
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
@@ -106,6 +107,9 @@ def _prepare(ddp: DistributedDataParallel) -> None:
     if ddp.find_unused_parameters and not ddp.static_graph:
         for index, parameter in enumerate(_parameters_of(ddp)):
             parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
+    for hook, state in ddp._comm_hooks:
+        if hook is weigh_by_rows:
+            count_by_rows(_parameters_of(ddp), state._tracker.gradient_weights)
     if ddp._get_ddp_logging_data().get("comm_hook"):
         return
     gang = getattr(ddp.process_group, "_gang", None)

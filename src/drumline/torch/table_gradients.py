@@ -1,7 +1,7 @@
 """A table's gradients, between PyTorch's backward passes and its optimiser's step."""
 
 from collections.abc import Iterable
-from functools import cache
+from functools import cache, wraps
 from typing import Any, NoReturn
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -37,12 +37,16 @@ class _Mark(torch.Tensor):
     @classmethod
     def __torch_function__(cls, function: Any, types: Any, arguments: Any = (), options: Any = None) -> Any:
         """Its views are marks too, and NumPy, which counts no writes, gets none that it can write to."""
+        if function is torch.Tensor.__dlpack__ and (lender := _by_address.get(arguments[0].data_ptr())):
+            lender._refuse(CHANGED)
         with torch._C.DisableTorchFunctionSubclass():
             result = function(*arguments, **(options or {}))
             if type(result) is torch.Tensor and result.numel() == 1 and result.layout == torch.strided:
                 if owner := _by_address.get(result.data_ptr()):
                     owner._watch(result)
             elif type(result) is np.ndarray and result.ctypes.data in _by_address:
+                # PyTorch would write to a read-only array, but it takes none with a negative stride.
+                result = np.flip(result) if result.ndim else result
                 result.flags.writeable = False
             return result
 
@@ -69,6 +73,7 @@ class TableGradients:
         self._last_lr: WeakKeyDictionary[Optimizer, float] = WeakKeyDictionary()
         self.bind(anchor)
         _follow_optimisers()
+        _follow_arrays()
 
     def bind(self, anchor: torch.nn.Parameter) -> None:
         self.anchor, _by_anchor[id(anchor)] = anchor, self
@@ -198,6 +203,23 @@ def _before_step(optimiser: Optimizer, arguments: Any, options: Any) -> Any:
     if arguments[1:]:
         return (arguments[0], step_tables, *arguments[2:]), options
     return arguments, options | {"closure": step_tables}
+
+
+@cache
+def _follow_arrays() -> None:
+    """A mark that comes back from NumPy is a view of it again, whose writes are counted."""
+    from_numpy = torch.from_numpy
+
+    @wraps(from_numpy)
+    def as_tensor(array: Any) -> torch.Tensor:
+        is_suspect = _by_address and type(array) is np.ndarray and array.size == 1
+        owner = _by_address.get(array.ctypes.data) if is_suspect else None
+        if owner and owner.anchor.grad is not None:
+            return owner.anchor.grad.detach().view(array.shape)
+        return from_numpy(array)
+
+    as_tensor.__qualname__ = "from_numpy"  # By which a pickle finds it.
+    torch.from_numpy = as_tensor  # type: ignore[assignment]
 
 
 @cache

@@ -71,9 +71,6 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
     check_against_pytorch(f"skips-{way}", dl.train(fit, rows(), workers=2, name=f"skips-{way}").values)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="PyTorch writes to a read-only array, and counts that apart")
-
-
 @pytest.mark.parametrize(
     ("calls", "why"),
     [
@@ -86,7 +83,8 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="PyTorch writes to a read-only ar
         ("backward clip_array step", None),
         ("backward average clip_view step", None),
         ("backward assign_array step", None),
-        pytest.param("backward clamp_wrapped step", "cannot follow clipping", marks=UNSEEN),
+        ("backward clamp_wrapped step", "cannot follow clipping"),
+        ("backward clamp_shared step", "cannot follow clipping"),
         ("backward average step schedule", "does not follow a change of the `lr`"),
         ("backward step set_lr", "does not follow a change of the `lr`"),
         ("backward", "cannot accumulate"),
@@ -108,6 +106,7 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
             "clip_view": lambda: np.clip(a := model.anchor.grad.data.view(-1).cpu().numpy(), -1, 1, out=a),
             "assign_array": lambda: setitem(a := model.anchor.grad.detach().numpy(), ..., a.clip(-1, 1)),
             "clamp_wrapped": lambda: torch.from_numpy(model.anchor.grad.numpy()).clamp_(-1, 1),
+            "clamp_shared": lambda: torch.from_dlpack(model.anchor.grad).clamp_(-1, 1),
             "average": partial(dt.average_gradients, gang, model),
             "clip": lambda: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e9),
             "clamp": lambda: torch.nn.utils.clip_grad_value_(model.parameters(), 1),
@@ -124,6 +123,34 @@ def test_what_cannot_reach_a_table_is_refused(calls, why):
 
     with pytest.raises(Exception, match=f"the table 'stops' {why}" if why else "is read-only"):
         dl.train(fit, rows(), workers=1)
+
+
+def test_no_other_way_shares_the_memory_of_an_anchors_array():
+    def fit(gang):
+        model = embedding(gang)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(8):
+                loss_of(model, torch.from_numpy(batch["stop"])).backward()
+                torch.as_tensor(model.anchor.grad.numpy()).clamp_(-1, 1)
+
+    with pytest.raises(ValueError, match="negative"):
+        dl.train(fit, rows(), workers=1)
+
+
+def test_the_bytes_of_text_are_no_ids():
+    def fit(gang):
+        table = gang.table(
+            "stops", rows=256, width=1, ids="stop", optimiser=None, init=lambda ids: ids[:, None]
+        )
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(3, lists="offsets"):
+                found = table.lookup(batch, pool="sum")
+        return sorted(found[:, 0])
+
+    with pytest.raises(TypeError, match="not text"):
+        dl.train(fit, dl.range(3).select(stop=pl.col("id").cast(pl.String)), workers=1)
+    small = dl.range(3).select(stop=pl.concat_list(pl.col("id").cast(pl.UInt8)))
+    assert dl.train(fit, small, workers=1).values == [[0, 1, 2]]
 
 
 def test_a_loop_may_read_the_gradients_and_have_a_scheduler_if_it_sets_the_rate():

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from drumline.training.loader import _pick
 from drumline.training.loader.blocks import Arrays, BlockLayout, Column, Columns, Records, whole_rows
-from drumline.training.loader.lists import Lists, flattened, offsets_of, split
+from drumline.training.loader.lists import Lists, Texts, flattened, offsets_of, split
 
 _ALIGNMENT = 64  # Some BLAS libraries round differently at different ones.
 _STARTS, _LENGTHS = range(2)  # Stand for the names of the fields that describe a record's heap.
@@ -38,7 +38,8 @@ def as_lists(arrays: Arrays, columns: Columns) -> Arrays:
     """Turns the objects of lists and text into `Lists`, in place."""
     for column in columns:
         if (dtype := column.flat_type) is not None and not isinstance(arrays[column.name], Lists):
-            arrays[column.name] = _joined([flattened(arrays[column.name], dtype)])
+            flat = _joined([flattened(arrays[column.name], dtype)])
+            arrays[column.name] = Texts(flat.values, flat.offsets, flat.nulls) if column.is_text else flat
     return arrays
 
 
@@ -52,7 +53,9 @@ def _joined(parts: Sequence[Any]) -> Any:
         return np.concatenate(parts, out=allocate(sum(map(len, parts)), last.dtype, last.shape[1:]))
     parts = [each if isinstance(each, Lists) else flattened(each, last.values.dtype) for each in parts]
     offsets = offsets_of(np.concatenate([np.diff(each.offsets) for each in parts]))
-    return Lists(_joined([each.values for each in parts]), offsets, _joined([each.nulls for each in parts]))
+    return type(last)(
+        _joined([each.values for each in parts]), offsets, _joined([each.nulls for each in parts])
+    )
 
 
 def arrange(segments: Sequence[Records], columns: Columns, order: NDArray[np.intp]) -> Arrays:
@@ -141,7 +144,7 @@ def _values(heap: memoryview, starts: NDArray[np.int64], lengths: NDArray[np.int
     if column.stored == "list":
         values = values.view(column.item_dtype)
         offsets >>= values.itemsize.bit_length() - 1
-    return Lists(values, offsets, lengths < 0)
+    return (Texts if column.is_text else Lists)(values, offsets, lengths < 0)
 
 
 def _objects(column: Column, lists: Lists) -> NDArray[Any]:

@@ -151,6 +151,15 @@ class Loader:
         rows = max(0, self.count_rows(epoch) - rows_before(resizes))
         return batches_before(resizes) + self._recipient.ticket.rules.steps(rows, size)
 
+    def count_batch_rows(self, epoch: int, size: int, step: int, resizes: Resizes) -> int:
+        """All ranks' rows in the batch in hand. It waits only for batches of one or two rows."""
+        rules, step = self._recipient.ticket.rules, step - batches_before(resizes)
+        if (tail := rules.tail_steps(size)) == 1 or (self._batches and self._batches.steps):
+            rows = max(0, self.count_rows(epoch) - rows_before(resizes))
+            if step >= rules.steps(rows, size) - tail:
+                return sum(rules.batch_lengths(rows, rank, size, step)[0] for rank in range(rules.workers))
+        return size * rules.workers
+
     def batches(
         self, epoch: int, epochs: int | None, size: int, start_step: int, resizes: Resizes = ()
     ) -> Batches:

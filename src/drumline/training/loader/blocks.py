@@ -40,9 +40,13 @@ class Column(msgspec.Struct, array_like=True, frozen=True):
     item_dtype: str = ""  # Of a list. A column that has only nulls here may have another block's, or `_TEXT`.
 
     @property
+    def is_text(self) -> bool:
+        return self.stored == "text" or self.item_dtype == _TEXT
+
+    @property
     def flat_type(self) -> np.dtype[Any] | None:
         """Of the values, if it can be given as `Lists`."""
-        if self.stored == "text" or self.item_dtype == _TEXT:
+        if self.is_text:
             return np.dtype(np.uint8)
         return np.dtype(self.item_dtype) if self.item_dtype else None
 

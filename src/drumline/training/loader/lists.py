@@ -41,7 +41,13 @@ class Lists:
         if span.step != 1:
             raise ValueError("a slice of Lists cannot have a step")
         offsets = self.offsets[span.start : span.start + len(span) + 1]
-        return Lists(self.values[offsets[0] : offsets[-1]], offsets - offsets[0], self.nulls[rows])
+        return type(self)(self.values[offsets[0] : offsets[-1]], offsets - offsets[0], self.nulls[rows])
+
+
+class Texts(Lists):
+    """Its values are bytes, and not numbers."""
+
+    __slots__ = ()
 
 
 def offsets_of(lengths: Any) -> NDArray[np.int64]:

@@ -6,6 +6,7 @@ import numpy as np
 import polars as pl
 
 from drumline.training.collectives.mesh import _rows
+from drumline.training.loader.lists import Texts
 
 Pool = Literal["sum", "mean"] | None
 
@@ -37,6 +38,8 @@ def read_ids(given: Any, pool: Pool, rows: int, what: str) -> Ids:
     """`what` names the table and the column."""
     if pool not in (None, "sum", "mean"):
         raise ValueError(f"pool must be 'sum', 'mean' or None, not {pool!r}")
+    if isinstance(given, Texts):
+        raise TypeError(f"{what} needs ids that are whole numbers, not text. Cast it, or use a dl.Vocabulary")
     ids, lengths = flatten(given)
     if ids.size and ids.dtype.kind not in "iu":
         raise TypeError(f"{what} needs ids that are whole numbers with no nulls, not {ids.dtype}")
@@ -60,7 +63,8 @@ def flatten(given: Any) -> tuple[np.ndarray, np.ndarray | None]:
         lengths = given.list.len().fill_null(0).cast(pl.Int64)
         return given.filter(lengths > 0).explode(empty_as_null=False).to_numpy(), lengths.to_numpy()
     if hasattr(given, "offsets"):
-        return np.asarray(given.values), np.diff(given.offsets)
+        offsets = np.asarray(given.offsets)
+        return np.asarray(given.values)[offsets[0] : offsets[-1]], np.diff(offsets)
     if (array := np.asarray(given)).dtype != object or array.ndim != 1:
         return array, None
     counts = np.fromiter((0 if each is None else np.size(each) for each in array), np.int64, len(array))

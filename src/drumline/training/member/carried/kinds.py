@@ -129,6 +129,8 @@ def _kind_of_instances(cls: Any) -> Kind | None:
         return "whole" if hasattr(cls, "__next__") else "fixed"
     if package in ("drumline", "logging") and not (torch and issubclass(cls, torch.nn.Module)):
         return "fixed"
+    if any(base.__name__ == "_TorchDynamoContext" for base in cls.__mro__):
+        return "fixed"  # It holds the options of `torch.compile`, and its pickle loses them.
     is_open = (
         is_users(cls.__module__) or hasattr(cls, "load_state_dict") or issubclass(cls, argparse.Namespace)
     )

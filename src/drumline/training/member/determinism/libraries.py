@@ -5,11 +5,33 @@ from typing import Any
 
 from drumline.runtime.on_import import on_import
 
+MOST_KERNELS = 64  # For one compiled function.
 
-def make_libraries_repeat() -> None:
+
+def make_libraries_repeat(is_deterministic: bool) -> None:
+    if is_deterministic:
+        on_import("torch._dynamo", _compile_each_shape)
     # TorchScript would rewrite a function after its first calls, and its gradients would round otherwise.
     on_import("torch", lambda torch: torch.jit.set_fusion_strategy([]))
     on_import("sklearn.feature_extraction.text", _pickle_vectorizers_alike)
+
+
+def advise_on_library(error: BaseException) -> None:
+    if type(error).__name__ == "FailOnRecompileLimitHit":
+        error.add_note(
+            "In a gang, each shape gets a kernel of its own, so that a restart gives the same bits. For "
+            "shapes that vary, write torch.compile(model, dynamic=True). Or set "
+            "torch.compiler.config.recompile_limit higher in the training function."
+        )
+
+
+def _compile_each_shape(dynamo: Any) -> None:
+    """It would go over to a dynamic kernel at a process's second shape, and to none at its limit."""
+    config = dynamo.config
+    config.automatic_dynamic_shapes, config.fail_on_recompile_limit_hit = False, not config.suppress_errors
+    config.recompile_limit = max(config.recompile_limit, MOST_KERNELS)
+    # A function may ask for `suppress_errors` later, which PyTorch would refuse beside the setting above.
+    dynamo.eval_frame.check_for_incompatible_configs = lambda: None
 
 
 def _pickle_vectorizers_alike(text: Any) -> None:

@@ -1,30 +1,82 @@
 """How much one rank's gradients count when the gang averages them."""
 
+from collections.abc import Callable
+from typing import Any, ClassVar, NamedTuple
+
+
+class Weight(NamedTuple):
+    """The mean is the sum of the ranks' gradients times `factor`, divided by the sum of their `rows`."""
+
+    factor: int
+    rows: int
+
+
+EQUAL = Weight(1, 1)
+
+
+class Share(NamedTuple):
+    """Of one batch's rows."""
+
+    own: int
+    total: int
+
 
 class GradientWeights:
     """Counts a rank's rows between averagings. The count is saved, so a restart gives the same weights."""
 
+    of_this_member: ClassVar["GradientWeights | None"] = None
+
     def __init__(self) -> None:
         self._pending_rows: int | None = None  # None if no batch has begun since the last averaging.
+        self._rows_before: int | None = None  # The same, before the batch in hand.
         self._first_step: int | None = None
-        self._rows = 0  # The weight in the last averaging.
+        self._weight = Weight(0, 0)  # In the last averaging.
         self._flushed: set[int] | None = None  # The modules that had that weight, if it was outside a batch.
+        self._share: Callable[[], Share | None] = lambda: None
+        self.first: Share | None = None  # The first batch with a backward pass since the last averaging.
+        self._is_past_first = self._is_accumulated = False
+        self.has_debts = self.has_lost_debts = False  # See `drumline.torch.accumulation`.
+
+    def follow(self, share: Callable[[], Share | None]) -> None:
+        """`share` gives that of the training batch in hand."""
+        self._share, GradientWeights.of_this_member = share, self
 
     def add_batch(self, rows: int) -> None:
-        self._pending_rows = (self._pending_rows or 0) + rows
+        self._rows_before, self._pending_rows = self._pending_rows, (self._pending_rows or 0) + rows
+        self._is_past_first = self.first is not None
+        if not self._pending_rows and not self.first:  # The loop may skip the pass that other ranks make.
+            self.first = self._share()
 
-    def take(self, module_id: int, in_batch: bool) -> int:
+    def take_back_batch(self) -> None:
+        self._pending_rows = self._rows_before
+
+    def begin_backward(self) -> float:
+        """The factor for this pass's gradients."""
+        if self._pending_rows is None or not (share := self._share()) or not share.total:
+            return 1
+        first = self.first = self.first or share
+        self._is_accumulated |= self._is_past_first
+        return share.own * first.total / (share.total * max(first.own, 1)) if self._is_past_first else 1
+
+    def end_accumulation(self) -> None:
+        self.first = None
+        self._is_past_first = self._is_accumulated = False
+
+    def take(self, module_id: int, in_batch: bool) -> Weight:
         """Several modules that are averaged with no batch between them get the same weight."""
-        if self._pending_rows is not None:
-            self._rows, self._pending_rows = self._pending_rows, None
-            self._flushed = None if in_batch else set()
+        if (rows := self._pending_rows) is not None:
+            first = self.first if self._is_accumulated else None
+            self._weight = Weight(max(first.own, 1), first.own) if first else Weight(rows, rows)
+            self._pending_rows, self._flushed = None, None if in_batch else set()
+            self.has_debts = self.has_lost_debts = False
+            self.end_accumulation()
         if in_batch:
-            return self._rows
+            return self._weight
         if self._flushed is None or module_id in self._flushed:  # These gradients come from no batch.
             self._flushed = None
-            return 1
+            return EQUAL
         self._flushed.add(module_id)
-        return self._rows
+        return self._weight
 
     def is_first(self, step: int) -> bool:
         """Note an averaging in this step, and say whether no earlier step had one."""
@@ -32,9 +84,15 @@ class GradientWeights:
             self._first_step = step
         return self._first_step == step
 
-    def state(self) -> tuple[int | None, int | None]:
-        return self._pending_rows, self._first_step
+    def state(self) -> tuple[Any, ...]:
+        counts = self._pending_rows, self._first_step
+        has_debts = self.has_debts or self.has_lost_debts
+        return (*counts, *self.first, self._is_accumulated, has_debts) if self.first else counts
 
-    def restore(self, state: tuple[int | None, int | None] | None) -> None:
+    def restore(self, state: tuple[Any, ...] | None) -> None:
         """Checkpoints of 0.1.0 and 0.2.0 have no state, and are past their first step."""
-        self._pending_rows, self._first_step = state or (None, -1)
+        self._pending_rows, self._first_step, *accumulation = state or (None, -1)
+        self.end_accumulation()
+        if accumulation:
+            own, total, self._is_accumulated, self.has_lost_debts = accumulation
+            self.first = Share(own, total)

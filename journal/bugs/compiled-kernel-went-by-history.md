@@ -1,0 +1,11 @@
+# A compiled model got other bits after a restart
+
+**Found by** an independent check of real training programs (a model).
+
+**How it showed.** After a resume 392 numbers differed, and a lost member could end the run with `GangFailedError`.
+
+**Cause.** PyTorch compiles for fixed shapes until a process meets a second one, such as the gang's short batch. A new process began with the fixed kernel again, which rounds differently.
+
+**Fix.** Members turn `automatic_dynamic_shapes` off, so a shape always has the same kernel. Each short batch's length costs a compilation, where all shared one. Past its limit of kernels PyTorch would run new shapes uncompiled, which also goes by history. So that limit rises from 8 to 64 and is an error, which advises `dynamic=True`. `deterministic=False` leaves PyTorch's defaults. A dynamic kernel may still be tuned to the first size that it meets. That was not tested.
+
+**Test.** `tests/training/test_torch_compile.py`.

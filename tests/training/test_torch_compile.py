@@ -1,0 +1,58 @@
+"""Which kernel a compiled model runs does not depend on what its process has seen before."""
+
+import importlib.util
+
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = [
+    pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch"),
+    pytest.mark.usefixtures("connected"),
+]
+
+
+def is_dynamic(x):
+    from torch.fx.experimental.symbolic_shapes import has_static_value
+
+    return x + 1, not has_static_value(x.shape[0])
+
+
+@pytest.mark.parametrize("dynamic", [None, False, True])
+@pytest.mark.parametrize("form", ["module", "in place", "function"])
+def test_a_restart_keeps_the_kind_of_kernel(form, dynamic):
+    name = f"{form[:2]}-{dynamic}"
+
+    def fit(gang):
+        import torch
+
+        class Model(torch.nn.Module):
+            def forward(self, x):
+                return is_dynamic(x)
+
+        model, seen = is_dynamic if form == "function" else Model(), []
+        if form == "in place":
+            model.compile(dynamic=dynamic, backend="eager")
+        else:
+            model = torch.compile(model, dynamic=dynamic, backend="eager")
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(8):
+                crash_once_saved(gang, name, 4)
+                seen.append(model(torch.ones(len(batch["id"])))[1])
+        return seen
+
+    result = dl.train(fit, dl.range(21), workers=1, checkpoint_every=4, name=name)
+    assert (result.generations, result.values) == (2, [[bool(dynamic)] * 6])
+
+
+def test_too_many_shapes_are_refused_and_the_advice_works():
+    def fit(gang, dynamic):
+        import torch
+
+        compiled = torch.compile(lambda x: x.sum(), dynamic=dynamic, backend="eager")
+        return sum(compiled(torch.ones(length)).item() for length in range(100))
+
+    with pytest.raises(Exception, match=r"torch.compile\(model, dynamic=True\)"):
+        dl.train(lambda gang: fit(gang, None), workers=1)
+    assert dl.train(lambda gang: fit(gang, True), workers=1).values == [4950]

@@ -1,0 +1,134 @@
+"""Each way of averaging gradients gives what one process would, on all ranks' batches joined."""
+
+import contextlib
+import copy
+import importlib.util
+
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = [
+    pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch"),
+    pytest.mark.usefixtures("connected"),
+]
+
+
+def build(kind):
+    """A model, and the optimiser's options."""
+    import torch
+
+    class Model(torch.nn.Module):
+        def __init__(self):
+            super().__init__()
+            dtype = {"complex": torch.complex64, "wide": torch.complex128}.get(kind, torch.float32)
+            weight = torch.randn(2, 3, 2, 2, dtype=dtype)
+            layouts = {"fused": weight.to(memory_format=torch.channels_last), "permuted": weight.mT}
+            self.weight = torch.nn.Parameter(layouts.get(kind, weight))
+
+        def forward(self, ids):
+            angles = ids[:, None] * torch.arange(1, 25)
+            return (self.weight.flatten() * angles.cos() - angles.sin()).abs().square().mean()
+
+    return Model(), {"lr": 0.5, "fused": kind in ("fused", "permuted")}
+
+
+def fit(gang, way, kind="plain", every=1, size=4, lost_at=None):
+    import torch
+
+    import drumline.torch as dt
+
+    model, options = build(kind)
+    plain, wrapped = copy.deepcopy(model), model
+    optimiser = torch.optim.SGD([model.weight, plain.weight], **options)
+    if way == "ddp":
+        dt.init_process_group(gang)
+        wrapped = torch.nn.parallel.DistributedDataParallel(model)
+        wrapped.register_comm_hook(gang, dt.weigh_by_rows)
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(size):
+            if lost_at:
+                crash_once_saved(gang, f"amid-{way}", lost_at)
+            ids, is_due = torch.from_numpy(batch["id"].astype(int)), gang.step % every == every - 1
+            plain(torch.cat(gang.all_gather(ids))).backward()
+            if way == "shared":
+                dt.shared_backward(gang, model, lambda r: model(torch.from_numpy(r["id"].astype(int))), batch)
+            elif way == "ddp":
+                with contextlib.nullcontext() if is_due else wrapped.no_sync():
+                    wrapped(ids).backward()
+            elif len(ids):
+                model(ids).backward()
+            if is_due:
+                if way == "average":
+                    dt.average_gradients(gang, model)
+                optimiser.step()
+                optimiser.zero_grad()
+    return (model.weight - plain.weight).abs().max().item(), model.weight.flatten().tolist()
+
+
+def train(name=None, **options):
+    return dl.train(lambda gang: fit(gang, **options), dl.range(11), workers=2, checkpoint_every=4, name=name)
+
+
+@pytest.mark.parametrize("kind", ["fused", "permuted", "complex", "wide"])
+@pytest.mark.parametrize("way", ["average", "ddp", "shared"])
+def test_every_layout_and_type(way, kind):
+    assert train(way=way, kind=kind).values[0][0] < 1e-5
+
+
+@pytest.mark.parametrize("every, size", [(2, 4), (3, 4), (5, 4), (4, 1), (5, 1), (2, 2)])
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_accumulation_over_uneven_batches(way, every, size):
+    assert train(way=way, every=every, size=size).values[0][0] < 1e-5
+
+
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_a_restart_amid_an_accumulation_keeps_the_bits(way):
+    result = train(f"amid-{way}", way=way, every=3, lost_at=4)
+    assert result.generations == 2 and result.values == train(way=way, every=3).values
+
+
+def test_a_first_accumulation_that_was_scaled_is_refused_and_the_advice_works():
+    def scaled(gang, follows_advice):
+        import torch
+
+        from drumline.torch import average_gradients
+
+        model, wanted = torch.nn.Linear(1, 1, bias=False), 0
+        if follows_advice:
+            average_gradients(gang, model)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(4):
+                ids = torch.from_numpy(batch["id"].astype("float32"))
+                model(ids[:, None]).mean().backward()
+                wanted += torch.cat(gang.all_gather(ids)).mean().item() / 2
+            model.weight.grad.div_(2)
+            average_gradients(gang, model)
+        return model.weight.grad.item() - wanted
+
+    with pytest.raises(RuntimeError, match="once above the loop"):
+        dl.train(lambda gang: scaled(gang, False), dl.range(11), workers=2)
+    assert abs(dl.train(lambda gang: scaled(gang, True), dl.range(11), workers=2).values[0]) < 1e-5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the gang has one count of rows for all modules"
+)
+def test_one_module_accumulates_while_another_is_averaged_in_every_step():
+    def two_paces(gang):
+        import torch
+
+        from drumline.torch import average_gradients
+
+        slow, quick, wanted = torch.nn.Linear(1, 1, bias=False), torch.nn.Linear(1, 1), 0
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(4):
+                ids = torch.from_numpy(batch["id"].astype("float32"))[:, None].square()
+                (slow(ids) + quick(ids)).mean().backward()
+                average_gradients(gang, quick)
+                wanted += torch.cat(gang.all_gather(ids)).mean().item()
+            average_gradients(gang, slow)
+        return slow.weight.grad.item() - wanted
+
+    assert abs(dl.train(two_paces, dl.range(11), workers=2, shuffle=False).values[0]) < 1e-4
