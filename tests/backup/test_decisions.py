@@ -8,15 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from drumline.backup import layout
+from drumline.backup.job_logs import LogFiles
 from drumline.control.backup.backups import COPY_INTERVAL_S
 from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
 from drumline.control.backup.service import PATIENCE_S
 from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
-from drumline.protocol.backup_messages import AwaitBackup, BackupListing, BackupProgress, RunCopy, RunHistory
+from drumline.protocol.backup_messages import AwaitBackup, BackupProgress, RunCopy, RunHistory
 from drumline.protocol.call_messages import ReturnRun
 from drumline.protocol.control_messages import DeleteCheckpoint, FailRun, FindCheckpoint, OpenRun, RemoveNode
+from drumline.protocol.job_log_messages import LogFailed
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GetEvents
 from tests.control.harness import Bench
@@ -26,12 +28,13 @@ class Backup:
     def __init__(self, is_begun=True):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
         self.damaged, self.deleted, self.id = set(), [], secrets.token_hex(8) if is_begun else ""
-        self.keys = set()
+        self.keys, self.logs, self.url = set(), {}, "/backup"
 
     def listing(self):
         claims, copies = sorted(self.claims), list(self.copies.values())
         id = self.id or layout._id_of_older_backup(claims, copies)
-        return BackupListing(claims, copies, self.deleted, set(self.keys), id=id, lacks_id_file=not self.id)
+        files = layout.Backup(Files(self, id)).listing()
+        return replace(files, claims=claims, copies=copies, deleted=self.deleted, lacks_id_file=not self.id)
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -44,8 +47,22 @@ class Backup:
         return sorted((copy.run, copy.version.step) for copy in self.copies.values())
 
 
+class Files:
+    """The keys and the jobs' logs of such a backup, as a `Place`."""
+
+    def __init__(self, backup, id):
+        self.url, self._logs = backup.url, backup.logs
+        self._empty = dict.fromkeys([f"id/{id}", *(f"keys/{name}" for name in backup.keys)], b"")
+        self.read, self.write, self.delete = self._logs.__getitem__, self._logs.__setitem__, self._logs.pop
+
+    def sizes(self, folder):
+        files = (self._empty | self._logs).items()
+        return {path[len(folder) + 1 :]: len(data) for path, data in files if path.startswith(f"{folder}/")}
+
+
 class Cluster(Bench):
-    option = "/backup"
+    option, token = "/backup", b"made up"
+    keeps_logs = True  # Whether the agent carries out the orders about jobs' logs, as soon as they come.
 
     def __init__(self, backup, is_read=True, nodes=4):
         super().__init__(nodes=nodes, slots=40)
@@ -54,8 +71,28 @@ class Cluster(Bench):
             self.work()
 
     def _start(self, *restarts):
+        self._log_order = None
         super()._start(*restarts)
         self.machine.backups.use(self.option)
+
+    def feed(self, event):
+        super().feed(event)
+        if self.keeps_logs and self.machine.backups.view:
+            self.keeps_logs = False
+            self._keep_logs()
+            self.keeps_logs = True
+
+    def _keep_logs(self):
+        while not self.machine.stale:
+            self._log_order = self._log_order or self.send(messages.NextLogOrder())
+            if not self._log_order.done:
+                return
+            order, self._log_order = self._log_order.result(), None
+            try:
+                outcome = LogFiles(Files(self.backup, self.backup.listing().id), self.token).carry_out(order)
+            except Error as error:
+                outcome = LogFailed(str(error))
+            self.send(messages.LogOrderDone(outcome))
 
     def next_order(self):
         return self.send(messages.NextBackupOrder(self.backup.listing())).result()
@@ -71,6 +108,9 @@ class Cluster(Bench):
                     self.backup.id = id
                 case messages.WriteKeys(keys):
                     self.backup.keys.update(keys)
+                case messages.DeleteLogs(files):
+                    for key, name in files:
+                        del self.backup.logs[f"jobs/{key}/{name}"]
                 case messages.DescribeRuns(folders):
                     self.send(messages.AdoptRuns({folder: self.backup.runs[folder] for folder in folders}))
                 case messages.WriteCopy():

@@ -10,6 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import polars as pl
 import psutil
 import pytest
 
@@ -160,6 +161,74 @@ def test_a_job_passes_on_its_code_and_goes_on_from_its_backup_when_it_is_requeue
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
     assert "resumes from step 12, which is from the backup" in slurm.output(job)
     assert total in slurm.output(job)
+
+
+NIGHT = """
+import os, random, sys, time
+import numpy as np
+import polars as pl
+import drumline as dl
+
+day = sys.argv[1]
+
+def stage(name):
+    stages = ["appended", "training", "trained", "scored"]
+    if day == "requeued" and stages.index(name) == int(os.environ["DRUMLINE_ATTEMPT"]):
+        print("stands", name, flush=True)
+        time.sleep(600)
+
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(10):
+            total[:] = total * 0.99 + gang.all_reduce(np.array([float(batch["x"].sum())]))
+            if gang.step == 6:
+                stage("training")
+
+def begin(gang):
+    gang.track(total=np.ones(1))
+    for epoch in gang.epochs(1):
+        gang.all_reduce(np.ones(1))
+
+if day == "clean":
+    for name in "clean", "requeued":
+        dl.train(begin, workers=1, name=name)
+print("drew", random.random())
+dl.once("mail", lambda: open(f"{day}/mails", "a").write("sent"))
+history = f"{day}/history"
+dl.concat([dl.read_parquet(history), dl.read_parquet("today.parquet")]).write_parquet(history, overwrite=True)
+stage("appended")
+dl.read_parquet(history).with_columns(x=pl.col("id") * 2).write_parquet(f"{day}/features")
+dl.train(fit, dl.read_parquet(f"{day}/features"), workers=2, name=day, init_from=day, checkpoint_every=4)
+stage("trained")
+total = float(dl.load_checkpoint(day).state["total"][0])
+dl.read_parquet(history).with_columns(score=pl.col("id") * total).write_parquet(f"{day}/scores")
+stage("scored")
+"""
+
+
+@pytest.mark.timeout(1200)
+def test_a_night_that_is_requeued_at_each_stage_gives_the_results_of_a_clean_one(slurm):
+    (slurm.work / "night.py").write_text(NIGHT)
+    pl.DataFrame({"id": range(100, 200)}).write_parquet(slurm.work / "today.parquet")
+    slurm.run("drumline", "backup", "init", "backup")
+    scores = []
+    for day, stages in ("clean", []), ("requeued", ["appended", "training", "trained", "scored"]):
+        pl.DataFrame({"id": range(100)}).write_parquet(slurm.work / day / "history/old.parquet", mkdir=True)
+        job = slurm.run("sbatch", "--parsable", "--mem=4000", SCRIPT, day)
+        for stage in stages:
+            slurm.wait_for_output(job, f"stands {stage}")
+            if stage == "training":
+                wait_for(lambda: list(slurm.work.glob("backup/completed/r4.*.step4.*")), "a checkpoint")
+            slurm.run("scontrol", "requeue", job)
+            slurm.wait_for_state(job, "PENDING")
+            slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+        assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
+        scores.append(pl.read_parquet(slurm.work / day / "scores/*.parquet").sort("id"))
+    assert scores[0].equals(scores[1]) and len(scores[0]) == 200
+    assert (slurm.work / "requeued/mails").read_text() == "sent"
+    assert len(set(re.findall(r"drew \S+", output := slurm.output(job)))) == 1
+    assert "resumes from step 4" in output and "starts anew" not in output
 
 
 HELD = """

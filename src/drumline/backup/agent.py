@@ -11,12 +11,14 @@ from typing import IO, TypeVar, TypeVarTuple
 
 import msgspec
 
+from drumline.backup.job_logs import LogFiles
 from drumline.backup.layout import PACK_BYTES, VERSION, Backup, DamagedCopyError, StoredRun, new_folder
 from drumline.backup.places import place_at
 from drumline.control.config import ControllerConfig
 from drumline.errors import DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupOrder, BackupProgress, RunHistory
+from drumline.protocol.job_log_messages import LogFailed
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.node_messages import ArtifactPart, ListParts, Offer, ReadOffered
 from drumline.protocol.types import Artifact, NodeInfo
@@ -47,6 +49,28 @@ class Agent:
         self._leader, self._pool = LeaderLink([config.address], key), ConnectionPool(key)
 
     async def run(self) -> None:
+        await asyncio.gather(self._keep_runs(), self._keep_logs())
+
+    async def _keep_logs(self) -> None:
+        while True:
+            leader = await self._leader.wait(timeout_s=None)
+            with contextlib.suppress(Error, OSError):  # The other loop reports a place that cannot be used.
+                if place := await leader.call(messages.GetBackupPlace()):
+                    await self._serve_logs(
+                        leader, LogFiles(await asyncio.to_thread(place_at, place), self._key)
+                    )
+            await asyncio.sleep(RETRY_S)
+
+    async def _serve_logs(self, leader: Connection, logs: LogFiles) -> None:
+        while True:
+            order = await leader.call(messages.NextLogOrder())
+            try:
+                outcome = await asyncio.to_thread(logs.carry_out, order)
+            except (Error, OSError) as error:
+                outcome = LogFailed(str(error) or repr(error))
+            await leader.call(messages.LogOrderDone(outcome))
+
+    async def _keep_runs(self) -> None:
         while True:
             # One connection, since a listing must be newer than the term of the leader that gets it.
             leader = await self._leader.wait(timeout_s=None)
@@ -78,6 +102,9 @@ class Agent:
             case messages.WriteKeys(keys):
                 for key in keys:
                     await self._do(backup.write_key, key)
+            case messages.DeleteLogs(files):
+                for key, name in files:
+                    await self._do(backup.delete_log_file, key, name)
             case messages.WriteCopy():
                 await self._write(backup, order)
             case messages.RankCopy(folder, ranked_at):

@@ -6,6 +6,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -27,6 +28,7 @@ _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
 _RANK = re.compile(r"rank-(\d+\.\d+)")
 _DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
+_LOG_FILE = re.compile(r"(\d+)-(\w+)-([0-9a-f]{24})(?:\.term(\d+)\.round(\d+)\.part(\d+)\.r(\d+))?")
 _BEGUN, _UNFINISHED = "begun", "unfinished"
 _OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_RANK.pattern}|{_BEGUN}|{_UNFINISHED})(\.new)?")
 
@@ -45,6 +47,39 @@ class StoredRun(Struct, frozen=True):
     @property
     def size(self) -> int:
         return sum(size for _, size in (self.history, *self.parts))
+
+
+class LogFile(NamedTuple):
+    """A part of a job's log or, in round 0, a claim to its key. They sort from the oldest to the newest."""
+
+    claim: int
+    cluster: str
+    work: str
+    term: int = 0
+    round: int = 0
+    number: int = 0
+    runs: int = 0
+
+    @classmethod
+    def named(cls, name: str) -> "LogFile | None":
+        if not (match := _LOG_FILE.fullmatch(name)):
+            return None
+        return cls(int(match[1]), match[2], match[3], *map(int, match.groups("0")[3:]))
+
+    @property
+    def writer(self) -> str:
+        return f"{self.claim}-{self.cluster}-{self.work}"
+
+    @property
+    def series(self) -> str:
+        return f"{self.writer}.term{self.term}.round{self.round}"
+
+    @property
+    def name(self) -> str:
+        return f"{self.series}.part{self.number}.r{self.runs}" if self.round else self.writer
+
+    def path(self, key: str) -> str:
+        return f"jobs/{key}/{self.name}"
 
 
 class Backup:
@@ -99,11 +134,28 @@ class Backup:
         deleted = [
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
-        keys = set(filter(_KEY.fullmatch, self._place.sizes("keys")))
-        ids = list(filter(_ID.fullmatch, self._place.sizes("id")))
+        logs: dict[str, dict[str, int]] = {}
+        last_run = 0
+        for path, size in self._place.sizes("jobs").items():
+            key, _, name = path.partition("/")
+            if file := LogFile.named(name):
+                logs.setdefault(key, {})[name], last_run = size, max(last_run, file.runs)
+        keys, ids = self.finished_keys(), self._ids()
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
         id = min(ids, default=_id_of_older_backup(claims, copies))
-        return BackupListing(claims, copies, deleted, keys, id, lacks_id_file=not ids)
+        return BackupListing(claims, copies, deleted, keys, id, not ids, logs, last_run)
+
+    def id(self) -> str:
+        return min(self._ids(), default="") or self.listing().id
+
+    def _ids(self) -> list[str]:
+        return list(filter(_ID.fullmatch, self._place.sizes("id")))
+
+    def finished_keys(self) -> set[str]:
+        return set(filter(_KEY.fullmatch, self._place.sizes("keys")))
+
+    def delete_log_file(self, key: str, name: str) -> None:
+        self._place.delete(f"jobs/{key}/{name}")
 
     def _is_described(self, folder: str, files: dict[str, int]) -> bool:
         """No name states a description's own size, so it is read whenever that is new."""

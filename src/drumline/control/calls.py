@@ -17,8 +17,10 @@ class CallNotes:
             self._by_job.setdefault(record.job, {})[record.index] = record
 
     def note(self, request: NoteCall) -> None:
-        job = self._jobs.current(request.caller).record.id
-        record = CallRecord(f"{job}-{request.index}", job, request.index, request.note)
+        self._keep(self._jobs.current(request.caller).record.id, request.index, request.note)
+
+    def _keep(self, job: str, index: int, note: bytes) -> None:
+        record = CallRecord(f"{job}-{index}", job, index, note)
         self._by_job.setdefault(job, {})[record.index] = record
         self._outbox.save(record)
 
@@ -35,6 +37,15 @@ class CallNotes:
                 listed.append(calls[index])
                 size += len(calls[index].note or b"")
         return listed
+
+    def of_job(self, job: str) -> Collection[CallRecord]:
+        return self._by_job.get(job, {}).values()
+
+    def adopt(self, job: str, records: Collection[CallRecord]) -> None:
+        """Give it the notes that it made on another cluster."""
+        self.forget(job)
+        for record in records:
+            self._keep(job, record.index, record.note)
 
     def indices(self, job: str) -> Collection[int]:
         return self._by_job.get(job, {}).keys()

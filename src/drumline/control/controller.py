@@ -76,7 +76,9 @@ class Controller:
             messages.ConfirmRecords: self._confirm_records,
         }
         self.backups = Backups(state, stored)
-        self._backup_service = BackupService(state, self.backups, self._vouching, self._awaited)
+        self._backup_service = BackupService(
+            state, self.backups, self._vouching, self._awaited, self._retry_waiting
+        )
         self.board.is_in_backup = self.backups.holds
         self._program_handlers |= self._backup_service.handlers
         self._faults = blame.Faults(stored)

@@ -25,7 +25,7 @@ class Keys:
 
     def keep(self, job: JobRecord) -> None:
         if job.user_key and job.program:
-            self._add(KeyRecord(_digest(job.user_key), _work_of(job.program), job.state == "finished"))
+            self._add(KeyRecord(*digests_of(job.user_key, job.program), job.state == "finished"))
 
     def begin_once(self, job: JobRecord) -> str | None:
         """Returns the backup's name for this fact, or None if another job with that key came first.
@@ -44,7 +44,7 @@ class Keys:
                 self._add(KeyRecord(key, work, has_finished=True))
 
     def check_new(self, key: str, program: Program) -> None:
-        """For a key that no remembered job has."""
+        """For a key whose job is forgotten or unfinished here."""
         if not (record := self._records.get(_digest(key))):
             return
         if record.work != _work_of(program):
@@ -65,6 +65,10 @@ class Keys:
 
 
 _ADVICE = "To run this one, give it another key"
+
+
+def digests_of(key: str, program: Program) -> tuple[str, str]:
+    return _digest(key), _work_of(program)
 
 
 def _work_of(program: Program) -> str:

@@ -62,6 +62,10 @@ class Runs:
     def of_job(self, job: str) -> list[GangRun]:
         return list(self._by_job.get(job, {}).values())
 
+    def with_children(self, job: str) -> list[GangRun]:
+        """Its own runs, and those that its child processes began."""
+        return [gang for gang in self.all.values() if job in (gang.record.job, gang.record.parent)]
+
     def is_unissued(self, owner: str) -> bool:
         """Whether this is a run's id that these records have not given out yet."""
         return is_run_id(owner) and number_of(owner) > (self._cluster.doubt or self._cluster).runs
@@ -196,6 +200,14 @@ class Runs:
         self._outbox.save(record)
         if record.saved:
             self._copies.keep(record.saved)
+
+    def give_to_job(self, record: RunRecord, job: str, index: int) -> None:
+        """The job of an adopted run has been adopted too."""
+        gang = self.all.setdefault(record.id, GangRun(record))
+        if self._by_job.get(record.job, {}).get(record.index) is gang:
+            del self._by_job[record.job][record.index]
+        record.job, record.index = job, index
+        self._by_job.setdefault(job, {})[index] = gang
 
     def commit(self, call: RequestId, request: Commit) -> None:
         artifact = request.artifact
@@ -392,7 +404,7 @@ class Runs:
         self._archive.store_summaries(record.id, request.summaries)
         if not record.may_be_withdrawn:
             record.is_unconfirmed, record.confirmed, record.stands = True, record.saved, False
-        record.saved = artifact
+        record.saved, record.restored = artifact, None
         self._rank(record)
         if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False

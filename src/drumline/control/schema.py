@@ -87,6 +87,12 @@ class JobRecord(Record):
     nonce: str = ""  # Random, and the same in all attempts. Only jobs submitted after release 0.4.0 have one.
     release: int = 0  # That began it, as 6 for 0.6.0. Earlier ones noted none.
     retried_at: float | None = None
+    first_id: str = ""  # If it began on another cluster.
+    follows: str = ""  # Who wrote the log in the backup that it was adopted from.
+
+    @property
+    def has_open_key(self) -> bool:
+        return bool(self.user_key) and self.state != "finished"
 
     @property
     def may_go_on(self) -> bool:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from drumline.protocol.job_log_messages import LogOrder, LogOutcome
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.frames import Request
@@ -37,6 +38,8 @@ class BackupListing(Struct, frozen=True):
     keys: set[str] = set()  # Digests that stand for the keys of finished jobs.
     id: str = ""  # It moves with the backup. Empty if the place holds none.
     lacks_id_file: bool = False  # An earlier release began it, and its id is taken from its first claim.
+    logs: dict[str, dict[str, int]] = {}  # The files of unfinished jobs, with their sizes, by key.
+    last_logged_run: int = 0  # No log holds a higher id.
 
 
 class RunDescription(Struct, frozen=True):
@@ -103,6 +106,10 @@ class WriteKeys(Struct, tag=True):
     keys: list[str]
 
 
+class DeleteLogs(Struct, tag=True):
+    files: list[tuple[str, str]]  # Each after its key.
+
+
 class RankCopy(Struct, tag=True):
     folder: str
     ranked_at: float
@@ -118,6 +125,7 @@ BackupOrder = (
     | CheckCopy
     | RankCopy
     | WriteId
+    | DeleteLogs
 )
 
 
@@ -204,3 +212,11 @@ class RestoreRun(Request[int], id=1521):
     """Give up a checkpoint that no live node holds for the backup's. Answers with its step, once saved."""
 
     run: str
+
+
+class NextLogOrder(Request[LogOrder], id=1522):
+    """Answers once there is one. The last is over."""
+
+
+class LogOrderDone(Request[None], id=1523):
+    outcome: LogOutcome

@@ -62,6 +62,7 @@ class Backups:
         self._order: BackupOrder | None = None
         self.subject = ""  # The run that the last order is about.
         self.failures = Failures(state)
+        self.is_taking_key: Callable[[], bool] = lambda: False  # Its job may need runs that seem superseded.
 
         self.answers: dict[type, Callable[[Any], object]] = {
             messages.GetBackupPlace: self._greet_agent,
@@ -119,7 +120,8 @@ class Backups:
 
     def wanted(self) -> dict[str, list[RunRecord]]:
         """The runs that belong in the backup, by name."""
-        return {name: wanted_of(runs) for name, runs in by_name(self._runs.all).items()}
+        going_on = {id for id, job in self._state.jobs.all.items() if job.record.has_open_key}
+        return {name: wanted_of(runs, going_on) for name, runs in by_name(self._runs.all).items()}
 
     def hurry(self, run: str) -> None:
         """Copy a running run's newest checkpoint without waiting for its turn."""
@@ -213,6 +215,8 @@ class Backups:
             self._note_failure(ID, "its id was written, but the backup does not list it")
         elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
+        elif isinstance(order, messages.DeleteLogs) and set(order.files) & set(_spent_logs(view.listing)):
+            self._note_failure(KEYS, "a finished job's log was removed, but the backup still lists it")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
             self._note_failure(OLD_COPIES, "a run's mark in deleted/ could not be written")
         elif order:
@@ -271,7 +275,7 @@ class Backups:
             self._runs.adopt(_record_of(request.runs[copy.folder], copy))
             record.adopted[copy.run] = copy.claim, copy.version
         listed = [*(copy.run for copy in view.listing.copies), *(run for run, _ in view.listing.deleted)]
-        cluster.runs = max([cluster.runs, *listed])
+        cluster.runs = max([cluster.runs, view.listing.last_logged_run, *listed])
         self._outbox.save(cluster)
         if request.runs or not record.was_read:
             self._state.events.add("backup read", cluster.id, f"it holds {len(record.adopted)} run(s)")
@@ -349,11 +353,13 @@ class Backups:
         wanted = self.wanted()
         if (keys := self.missing_keys(view)) and self.failures.may_try(KEYS):
             yield KEYS, messages.WriteKeys(keys)
+        if (spent := _spent_logs(view.listing)) and self.failures.may_try(KEYS):
+            yield KEYS, messages.DeleteLogs(spent)
         records = [record for records in wanted.values() for record in records]
         for record in records:
             if (folder := contents.unranked(record)) and self.failures.may_try(record.id):
                 yield record.id, messages.RankCopy(folder, record.returned_rank)
-        folders, marks = contents.surplus(wanted), contents.marks()
+        folders, marks = contents.surplus({} if self.is_taking_key() else wanted), contents.marks()
         if (folders or marks) and self.failures.may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders, marks)
         # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
@@ -387,8 +393,9 @@ class Backups:
 
     def _forget_superseded(self, contents: Contents) -> None:
         """Runs that were only ever in the backup, and have left it for newer ones."""
-        for runs in by_name(self._runs.all).values():
-            wanted = wanted_of(runs)
+        all_wanted = self.wanted()
+        for name, runs in by_name(self._runs.all).items():
+            wanted = all_wanted[name]
             for record in (gang.record for gang in runs.values() if gang.record not in wanted):
                 is_unused = record.restored and not record.restored.was_fetched
                 if is_unused and record.id not in contents.known and all(map(contents.can_stand_in, wanted)):
@@ -432,6 +439,11 @@ class Backups:
         return messages.WriteCopy(
             claim, version_of(self._runs.all[record.id]), run, history, holders, volumes
         )
+
+
+def _spent_logs(listing: BackupListing) -> list[tuple[str, str]]:
+    finished = {name.partition("-")[0] for name in listing.keys}
+    return [(key, name) for key, files in listing.logs.items() if key in finished for name in files]
 
 
 def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from drumline.control.backup.backups import KEYS, Backups, View
 from drumline.control.backup.contents import version_of
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S, SYNC_PATIENCE_S
+from drumline.control.backup.job_logs import LOGS, JobLogs
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import RunRecord
 from drumline.control.state import ClusterState
@@ -21,6 +22,7 @@ class _Question:
     request: Request
     asked_at: float
     listing: int  # The number of the first that begins after it.
+    log_order: int  # Likewise.
     versions: dict[str, RunVersion]  # How far each run had come.
 
 
@@ -33,7 +35,8 @@ class _Lack(NamedTuple):
 class Confirmations:
     """Holds each request until a listing that began after it shows nothing lacking, or copying has failed."""
 
-    def __init__(self, state: ClusterState, backups: Backups) -> None:
+    def __init__(self, state: ClusterState, backups: Backups, logs: JobLogs) -> None:
+        self._logs = logs
         self._state, self._outbox, self._runs, self._backups = state, state.outbox, state.runs, backups
         self._questions: dict[RequestId, _Question] = {}
 
@@ -44,6 +47,7 @@ class Confirmations:
                 request,
                 self._outbox.now,
                 backups.ask_for_listing(),
+                self._logs.next_order,
                 {id: version_of(gang) for id, gang in self._runs.all.items()},
             )
             lacking = list(self._lacking(question))
@@ -56,7 +60,7 @@ class Confirmations:
         self._outbox.reply(call, backups.place if isinstance(request, SyncBackup) else None)
 
     def _lacking(self, question: _Question) -> Iterator[_Lack]:
-        backups, view = self._backups, self._backups.view
+        backups, view, request = self._backups, self._backups.view, question.request
         is_known = bool(
             view
             and backups.listings >= question.listing
@@ -72,8 +76,13 @@ class Confirmations:
                 )
                 yield _Lack(record.id, f"lacks {step}run {record.name!r}", why if is_lost else None)
         has_keys = not (backups.missing_keys(view) if view else self._state.keys.finished)
-        if not has_keys and not isinstance(question.request, AwaitBackup):
+        if not has_keys and not isinstance(request, AwaitBackup):
             yield _Lack(KEYS, "lacks the keys of finished jobs")
+        for job in self._logs.lacking(question.log_order):
+            if isinstance(request, SyncBackup) or (
+                isinstance(request, AwaitBackup) and request.job == job.id
+            ):
+                yield _Lack(LOGS, f"lacks the log of job {job.id}")
         if not is_known:
             yield _Lack("", "could not be checked")
 

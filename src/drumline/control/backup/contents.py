@@ -138,7 +138,7 @@ def by_name(runs: dict[str, GangRun]) -> dict[str, dict[str, GangRun]]:
     return named
 
 
-def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
+def wanted_of(runs: dict[str, GangRun], going_on: Collection[str]) -> list[RunRecord]:
     """The runs that a name can mean, now or once its running ones have ended.
 
     A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
@@ -147,13 +147,13 @@ def wanted_of(runs: dict[str, GangRun]) -> list[RunRecord]:
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]
-    # A retry that has returned an earlier stage is on its way to these.
-    running += [
-        gang for gang in saved if gang.record.may_reopen and gang.record.job == trained[-1].record.job
-    ]
+    if trained and (job := trained[-1].record.job) in going_on:
+        # Its retry comes by each of its stages, and by the run that the name meant before them.
+        running += [gang for gang in finished if gang.record.job != job][-1:]
+        running += [gang for gang in saved if gang.record.job == job]
     if all(gang.record.restored for gang in finished):  # Those that the last cluster's loss cut short.
         running += [gang for gang in saved if gang.record.restored and gang.record.restored.was_running]
-    chosen = [*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]]
+    chosen = oldest_first([*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]])
     return [runs[id].record for id in dict.fromkeys(gang.checkpoint_owner for gang in chosen) if id in runs]
 
 

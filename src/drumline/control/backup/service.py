@@ -4,16 +4,19 @@ from collections.abc import Callable
 from typing import Any
 
 from drumline.control import resuming
+from drumline.control.backup.adopted_jobs import adopt_job
 from drumline.control.backup.backups import KEYS, OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import Confirmations
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S
+from drumline.control.backup.job_logs import JobLogs
 from drumline.control.effects import NotYet, RequestId
-from drumline.control.schema import BackupRecord, RunRecord, number_of
+from drumline.control.schema import BackupRecord, RunRecord, load, number_of
 from drumline.control.state import ClusterState
 from drumline.control.vouching import Vouching
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupState, RunVersion
+from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.control_messages import (
     Commit,
     DeleteCheckpoint,
@@ -32,24 +35,32 @@ class BackupService:
     """Asks `Backups` for listings, claims and restores. `awaited` says what the records are waiting for."""
 
     def __init__(
-        self, state: ClusterState, backups: Backups, vouching: Vouching, awaited: Callable[[], str | None]
+        self,
+        state: ClusterState,
+        backups: Backups,
+        vouching: Vouching,
+        awaited: Callable[[], str | None],
+        wake: Callable[[], None],
     ) -> None:
         self._state, self._outbox, self._runs, self._awaited = state, state.outbox, state.runs, awaited
         self._backups, self._failures = backups, backups.failures
         self._vouching = vouching
         self._saves_held_until = 0.0
-        self._confirmations = Confirmations(state, backups)
+        self._logs = JobLogs(state, backups, wake)
+        self._confirmations = Confirmations(state, backups, self._logs)
 
         answers: dict[type, Callable[[Any], object]] = {
             messages.AwaitRemoval: self._await_removal,
             messages.BeginOnce: self._begin_once,
             messages.CheckBackup: self._describe,
             messages.RestoreRun: self._go_back,
+            messages.NextLogOrder: self._logs.give_order,
+            messages.LogOrderDone: self._logs.order_done,
         }
         self.handlers = {
             kind: state.outbox.answering(decide) for kind, decide in (backups.answers | answers).items()
         }
-        self.handlers[messages.SyncBackup] = self._sync
+        self.handlers |= {messages.SyncBackup: self._sync, NoteCall: self._note, ListCalls: self._list_notes}
         self.handlers |= dict.fromkeys(
             [messages.AwaitBackup, messages.AwaitKeys], self._confirmations.confirm
         )
@@ -78,7 +89,9 @@ class BackupService:
             # It may hold that key.
             if not record.was_read or (record.needs_listing and not self._vouching.can_answer(request)):
                 self._check_usable(is_known=False)
-            self._await_listing(record)
+            if not self._logs.is_taking(request.key):
+                self._await_listing(record)
+            self._take_key(record, request.key, request)
         if isinstance(request, OpenRun | DeleteCheckpoint):
             self._take_over(record, request)
         if isinstance(request, OpenRun | FindCheckpoint):
@@ -98,17 +111,42 @@ class BackupService:
                 record.unmarked.append(number_of(request.run))
                 self._outbox.save(record)
 
+    def _take_key(self, record: BackupRecord, key: str, request: Submit) -> None:
+        """Learn what other clusters have done under it, so that the submit goes on from there."""
+        state = self._state
+        if (job := state.jobs.with_key(key)) and not job.record.may_go_on:
+            return
+        state.keys.check_new(key, request.program)
+        found = self._logs.take_key(key, request)
+        if not found.is_own and load(
+            found.records, RunRecord
+        ):  # Only the backup's owner has their last word.
+            self._take_over(record, request)
+        self._logs.end_taking(key)
+        state.keys.adopt(found.finished)
+        state.keys.check_new(key, request.program)
+        adopt_job(state, key, request.program, found)
+
+    def _note(self, call: RequestId, request: NoteCall) -> None:
+        self._logs.await_written(call, request.caller, lambda: self._state.calls.note(request))
+        self._outbox.reply(call)
+
+    def _list_notes(self, call: RequestId, request: ListCalls) -> None:
+        """A new attempt acts only once the backup has its number, which no other may then get."""
+        self._logs.await_written(call, request.caller, lambda: None)
+        self._outbox.reply(call, self._state.calls.list(request))
+
     def _await_checkpoint(self, request: OpenRun | FindCheckpoint | GetRun | GetMetrics) -> None:
         runs, gang, record = self._runs.all, None, None
         if isinstance(request, GetRun | GetMetrics):
             gang = runs.get(request.run)
         elif isinstance(request, FindCheckpoint):
             gang = resuming.find(runs, request)
-        elif (
-            isinstance(request, OpenRun)
-            and request.resume
-            and all(each.record.index != request.index for each in self._runs.of_job(request.caller.job))
-        ):
+        elif own := [
+            each for each in self._runs.of_job(request.caller.job) if each.record.index == request.index
+        ]:
+            gang = own[0] if own[0].record.restored else None
+        elif request.resume:
             record = resuming.to_resume(runs, self._state.jobs, request)
         if (record := gang.record if gang else record) and record.saved:
             owner = runs[record.saved.owner].record
@@ -228,8 +266,7 @@ class BackupService:
         job = self._state.jobs.current(request.caller).record
         if not job.user_key:
             return True
-        if record := self._backups.record:
-            self._take_over(record, request)
+        record = self._backups.record
         if not (name := self._state.keys.begin_once(job)):
             return False
         if record and not (self._backups.view and name in self._backups.view.listing.keys):

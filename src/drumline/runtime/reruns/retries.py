@@ -9,7 +9,13 @@ from collections.abc import Callable
 from pathlib import Path
 
 from drumline.protocol import libraries
-from drumline.protocol.types import LAST_END_VARIABLE, NONCE_VARIABLE, RELEASE_VARIABLE, SENT_VARIABLES
+from drumline.protocol.types import (
+    FIRST_ID_VARIABLE,
+    LAST_END_VARIABLE,
+    NONCE_VARIABLE,
+    RELEASE_VARIABLE,
+    SENT_VARIABLES,
+)
 
 _INCLUDED_VARIABLE, _MODULES_VARIABLE = "DRUMLINE_INCLUDED", "DRUMLINE_MODULES"
 
@@ -53,6 +59,7 @@ def variable_digests(key: bytes | None = None) -> dict[str, str]:
     """Of those from `submit --env`. A job of release 0.4.0 has no nonce, and the token as their key."""
     names = set(os.environ.get(SENT_VARIABLES, "").split()) - {
         LAST_END_VARIABLE,
+        FIRST_ID_VARIABLE,
         NONCE_VARIABLE,
         RELEASE_VARIABLE,
     }

@@ -11,7 +11,7 @@ from types import ModuleType
 
 from drumline.errors import ResumeError
 from drumline.linux import name_process
-from drumline.protocol.types import NONCE_VARIABLE
+from drumline.protocol.types import FIRST_ID_VARIABLE, NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
@@ -26,7 +26,7 @@ def seed_generators() -> None:
     """Another job gets another seed, and so does the same job number in another cluster."""
     # Release 0.4.0 seeded its jobs, which have no nonce, from the token.
     key = (os.environ.get(NONCE_VARIABLE) or os.environ["DRUMLINE_TOKEN"]).encode()
-    job = os.environ["DRUMLINE_JOB"]
+    job = os.environ.get(FIRST_ID_VARIABLE) or os.environ["DRUMLINE_JOB"]
 
     def seed_of(library: str) -> int:
         return int.from_bytes(hmac.digest(key, f"{job}/seed of {library}".encode(), "sha256")[:4])

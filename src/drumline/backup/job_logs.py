@@ -1,0 +1,121 @@
+"""The logs of keyed jobs, as docs/formats-backup.md gives them. Every method blocks."""
+
+import msgspec
+from cryptography.fernet import Fernet, InvalidToken, MultiFernet
+
+from drumline.backup.layout import Backup, LogFile
+from drumline.backup.places import Place
+from drumline.errors import Error
+from drumline.protocol.job_log_messages import (
+    KeyFound,
+    KeyLost,
+    LogOrder,
+    LogOutcome,
+    LogWritten,
+    TakeKey,
+    WriteLog,
+    log_secret,
+)
+from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
+
+
+class LogFiles:
+    """A writer lists the claims after each write, and a taker reads after it has claimed.
+
+    So whatever a writer is told is in the log, the key's next taker finds.
+    """
+
+    def __init__(self, place: Place, token: bytes) -> None:
+        self._place, self._backup, self._seal = place, Backup(place), Fernet(log_secret(token))
+
+    def carry_out(self, order: LogOrder) -> LogOutcome:
+        self._check_id(order)  # Or it would write below a mount that has gone.
+        outcome = self._take(order) if isinstance(order, TakeKey) else self._write(order)
+        self._check_id(order)
+        return outcome
+
+    def _check_id(self, order: LogOrder) -> None:
+        if self._backup.id() != order.backup_id:
+            raise Error(f"{self._place.url} no longer holds the backup. If its disk is not mounted, mount it")
+
+    def _take(self, order: TakeKey) -> KeyFound:
+        found = self._find(order)
+        if found.finished or (found.problem and not found.is_own):  # Then its job is left alone.
+            return found
+        files = self._files(order)
+        claim = LogFile(max((each.claim for each in files), default=0) + 1, order.cluster, order.work)
+        self._place.write(claim.path(order.key), b"")
+        return self._find(order)
+
+    def _find(self, order: TakeKey) -> KeyFound:
+        chain = list(_chain(self._files(order)))
+        if finished := self._finished(order):  # After the listing, since a log goes once its key is there.
+            return KeyFound(finished)
+        if not chain:
+            return KeyFound()
+        found = KeyFound(writer=chain[-1].writer, is_own=chain[-1].cluster == order.cluster)
+        if chain[-1].work != order.work:
+            found.problem = "it has another program or other arguments"
+        elif [each.number for each in chain] != list(range(len(chain))):
+            found.problem = f"its log in {self._place.url}/jobs/{order.key} has lost a file"
+        else:
+            try:
+                found.records = self._read(order, chain)
+            except InvalidToken:
+                found.problem = (
+                    f"its log in {self._place.url}/jobs/{order.key} is damaged, or is sealed with another "
+                    f"token. Give that token with --env {OLD_TOKEN_VARIABLE}"
+                )
+        return found
+
+    def _read(self, order: TakeKey, chain: list[LogFile]) -> dict[str, bytes]:
+        seals = MultiFernet([self._seal, *([Fernet(order.old_secret)] if order.old_secret else [])])
+        records: dict[str, bytes | None] = {}
+        for file in chain:
+            opened = seals.decrypt(self._place.read(file.path(order.key)))
+            records |= msgspec.msgpack.decode(opened, type=dict[str, bytes | None])
+        return {name: record for name, record in records.items() if record is not None}
+
+    def _write(self, order: WriteLog) -> LogWritten | KeyLost:
+        before = self._files(order)
+        if _is_passed(order, before) or (not order.files and self._finished(order)):
+            return KeyLost()
+        last = max(before, default=LogFile(1, order.cluster, order.work))
+        if not order.files:
+            file = last._replace(term=order.term, round=last.round + 1, number=0, runs=order.runs)
+        elif _names(_chain(before)) == order.files and last.name in order.files:
+            file = last._replace(number=last.number + 1, runs=order.runs)
+        else:
+            return LogWritten({})
+        sealed = self._seal.encrypt(msgspec.msgpack.encode(order.changes))
+        self._place.write(file.path(order.key), sealed)
+        if _is_passed(order, after := self._files(order)):
+            return KeyLost()
+        if (written := _names(_chain(after))) != order.files | {file.name: len(sealed)}:
+            return LogWritten({})
+        for old in (each for each in before if each.name not in written):
+            self._place.delete(old.path(order.key))
+        return LogWritten(written)
+
+    def _files(self, order: LogOrder) -> dict[LogFile, int]:
+        sizes = self._place.sizes(f"jobs/{order.key}")
+        return {file: size for name, size in sizes.items() if (file := LogFile.named(name))}
+
+    def _finished(self, order: LogOrder) -> list[str]:
+        return [name for name in self._backup.finished_keys() if name.startswith(order.key)]
+
+
+def _chain(files: dict[LogFile, int]) -> dict[LogFile, int]:
+    """The parts of the newest log, in order."""
+    parts = sorted(each for each in files if each.round)
+    return {each: files[each] for each in parts if each.series == parts[-1].series}
+
+
+def _names(files: dict[LogFile, int]) -> dict[str, int]:
+    return {file.name: size for file, size in files.items()}
+
+
+def _is_passed(order: WriteLog, files: dict[LogFile, int]) -> bool:
+    if files and ((last := max(files)).cluster != order.cluster or last.term > order.term):
+        return True
+    return any(each.cluster != order.cluster and each.writer != order.follows for each in _chain(files))

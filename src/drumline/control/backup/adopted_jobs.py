@@ -1,0 +1,70 @@
+"""Makes a job that another cluster left unfinished one of this cluster's, so that a submit retries it."""
+
+from msgspec.structs import replace
+
+from drumline.control import schema
+from drumline.control.schema import CallRecord, JobRecord, RunRecord
+from drumline.control.state import ClusterState
+from drumline.errors import Error
+from drumline.protocol.job_log_messages import KeyFound
+from drumline.protocol.types import Program
+
+
+def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) -> None:
+    """Raises `Error`, and changes nothing, if a retry could do finished work again."""
+    own = state.jobs.with_key(key)
+    if not found.writer or (own and found.is_own):
+        return
+    if found.problem:
+        raise _refusal(key, found.problem)
+    (logged,), runs = schema.load(found.records, JobRecord), schema.load(found.records, RunRecord)
+    if own and own.record.nonce != logged.nonce and state.calls.indices(own.record.id):
+        raise _refusal(key, f"job {own.record.id} of this cluster has done other work under that key")
+    for run in runs:
+        if _was_superseded(state, run):
+            raise _refusal(key, f"its finished run {run.id} of {run.name!r} is no longer in the backup")
+
+    id = own.record.id if own else state.jobs.new_id()
+    state.calls.adopt(id, schema.load(found.records, CallRecord))
+    for run in runs:
+        if not (record := _present_record(state, run)):
+            continue  # Its call begins a new run, as after a deletion.
+        if run.job == logged.id:
+            state.runs.give_to_job(record, id, run.index)
+        else:
+            record.parent = id
+        record.may_replace = run.may_replace
+        if record.state == run.state == "failed":
+            record.error, record.cause, record.cancelled = run.error, run.cause, run.cancelled
+        state.outbox.save(record)
+    job = replace(logged, id=id, program=replace(program, variables={}), incarnation=None)
+    job.first_id, job.follows = logged.first_id or logged.id, found.writer
+    if job.state == "running":  # It may have gone on until now.
+        job.state, job.error, job.ended_at = "failed", "its cluster was lost", state.events.wall_clock()
+    state.jobs.adopt(job)  # Last, since a crash may keep only the first writes.
+
+
+def _present_record(state: ClusterState, run: RunRecord) -> RunRecord | None:
+    if gang := state.runs.all.get(run.id):
+        return (
+            gang.record if (gang.record.name, gang.record.started_at) == (run.name, run.started_at) else None
+        )
+    # One that resumed a finished run, and added nothing, has no copy of its own.
+    owner = state.runs.all.get(run.saved.owner) if run.saved and not run.parent else None
+    return run if owner and owner.record.saved == run.saved and run.state == "finished" else None
+
+
+def _was_superseded(state: ClusterState, run: RunRecord) -> bool:
+    """Trained again, it could start from a later model, or take that one's place."""
+    if run.name is None or run.state != "finished" or not run.saved or _present_record(state, run):
+        return False
+    named = (gang.record for gang in state.runs.all.values() if gang.record.name == run.name)
+    return any(each.saved and each.ranked_at > run.ranked_at for each in named)
+
+
+def _refusal(key: str, problem: str) -> Error:
+    return Error(
+        f"the key {key!r} belongs to an unfinished job on an earlier cluster, which cannot go on here: "
+        f"{problem}. To run the program from its top, take out what must not be done again, and give it "
+        "another key"
+    )

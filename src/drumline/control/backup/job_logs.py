@@ -1,0 +1,229 @@
+"""Keeps the records of each unfinished keyed job in the backup, so that any cluster can retry it."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from drumline.control.backup.backups import Backups
+from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
+from drumline.control.effects import NotYet, RequestId
+from drumline.control.keys import digests_of
+from drumline.control.schema import FORMAT_VERSION, JobRecord, Record
+from drumline.control.state import ClusterState
+from drumline.errors import ClusterUnavailableError
+from drumline.protocol.backup_messages import LogOrderDone
+from drumline.protocol.control_messages import Submit
+from drumline.protocol.job_log_messages import (
+    KeyFound,
+    KeyLost,
+    LogFailed,
+    LogOrder,
+    LogOutcome,
+    LogWritten,
+    TakeKey,
+    WriteLog,
+)
+from drumline.protocol.types import Caller
+
+LOGS = "logs of jobs"
+MOST_PARTS = 100  # Then the log is written anew, as one.
+_ABANDONED_S = 1.0  # A held request is asked again at every tick.
+
+
+@dataclass
+class _Log:
+    """What this leader has written of one job."""
+
+    files: dict[str, int] = field(default_factory=dict)
+    records: dict[str, bytes] = field(default_factory=dict)
+    outline: object = None
+    listings: int = 0  # How many there had been when it was last written.
+    confirmed: int = 0  # These two are numbers of orders.
+    wanted: int = 0
+    is_lost: bool = False
+
+
+@dataclass
+class _Taking:
+    request: Submit
+    began_at: float
+    asked_at: float
+    found: KeyFound | None = None
+
+
+class JobLogs:
+    """A program is told that a note is kept only once the backup has it, and acts only after that.
+
+    So the backup's log is never behind the job's effects. `wake` has the held requests asked again.
+    """
+
+    def __init__(self, state: ClusterState, backups: Backups, wake: Callable[[], None]) -> None:
+        self._state, self._outbox, self._backups, self._wake = state, state.outbox, backups, wake
+        self._logs: dict[str, _Log] = {}  # By job.
+        self._takings: dict[str, _Taking] = {}  # By key.
+        self._waiting: dict[RequestId, tuple[int, float]] = {}  # For which order, and since when.
+        self._orders = 0
+        self._pending: tuple[float, Callable[[LogOutcome], None]] | None = None  # The order under way.
+        backups.is_taking_key = lambda: bool(self._takings)
+
+    @property
+    def next_order(self) -> int:
+        return self._orders + 1
+
+    def take_key(self, key: str, request: Submit) -> KeyFound:
+        """Raises `NotYet` until no other cluster can add to the key's log. Then call `end_taking`."""
+        now = self._outbox.now
+        self._drop_abandoned()
+        if key not in self._takings:
+            self._takings[key] = _Taking(request, now, now)
+            self._wake_soon()
+        if (taking := self._takings[key]).request.program != request.program:
+            raise NotYet  # One at a time.
+        taking.asked_at = now
+        if taking.found is None:
+            self._check("say what has been done under this key", SILENCE_S, taking.began_at)
+            raise NotYet
+        return taking.found
+
+    def is_taking(self, key: str) -> bool:
+        return key in self._takings
+
+    def end_taking(self, key: str) -> None:
+        del self._takings[key]
+        if job := self._state.jobs.with_key(key):
+            self._logs.pop(job.record.id, None)
+
+    def await_written(self, call: RequestId, caller: Caller, change: Callable[[], None]) -> None:
+        """Makes the change once, and raises `NotYet` until the backup has the job's records with it."""
+        waiting = self._waiting.pop(call, None)
+        job = self._state.jobs.current(caller).record
+        if not waiting:
+            change()
+        if not (job.user_key and self._backups.record):
+            return
+        log = self._logs.setdefault(job.id, _Log())
+        if not waiting:
+            log.wanted, waiting = self.next_order, (self.next_order, self._outbox.now)
+            self._wake_soon()
+        if log.confirmed < waiting[0]:
+            self._check(f"record what job {job.id} does under its key", PATIENCE_S, waiting[1])
+            self._waiting[call] = waiting
+            raise NotYet
+
+    def lacking(self, order: int) -> list[JobRecord]:
+        """The jobs whose logs neither the last listing, nor that order or a later one, has shown whole."""
+        self._note_silence()
+        return [job for job, log in self._due() if log.confirmed < order]
+
+    def _check(self, what: str, patience_s: float, since: float) -> None:
+        self._note_silence()
+        waited_s = self._outbox.now - since
+        if problem := self._backups.refusal or (
+            waited_s >= patience_s and self._backups.failures.problem(LOGS, patience_s, within_s=waited_s)
+        ):
+            raise ClusterUnavailableError(f"the backup cannot {what}: {problem}")
+
+    def _note_silence(self) -> None:
+        if self._pending and self._outbox.now - self._pending[0] > SILENCE_S:
+            self._backups.failures.note(LOGS, f"it has not answered for {SILENCE_S:.0f} s")
+
+    def _wake_soon(self) -> None:
+        self._outbox.confirm_term()
+        self._outbox.when_durable(self._wake)
+
+    def _drop_abandoned(self) -> None:
+        since = self._outbox.now - _ABANDONED_S
+        self._takings = {key: each for key, each in self._takings.items() if each.asked_at >= since}
+
+    # For the agent.
+
+    def give_order(self, _: object) -> LogOrder:
+        self._pending, backups, view = None, self._backups, self._backups.view
+        self._drop_abandoned()
+        if not view or view.claim.absence or backups.refusal or not backups.failures.may_try(LOGS):
+            raise NotYet
+        order: LogOrder
+        if key := next((key for key, each in self._takings.items() if each.found is None), None):
+            order = self._order_to_take(view.listing.id, key, self._takings[key])
+        elif due := min(self._due(), key=lambda e: (e[0].state != "running", e[1].confirmed), default=None):
+            order = self._order_to_write(view.listing.id, *due)
+        else:
+            raise NotYet
+        self._orders += 1
+        self._outbox.confirm_term()
+        return order
+
+    def order_done(self, request: LogOrderDone) -> None:
+        pending, self._pending = self._pending, None
+        if isinstance(request.outcome, LogFailed):
+            self._backups.failures.note(LOGS, request.outcome.problem)
+            self._backups.ask_for_listing()  # It may have been begun anew.
+        elif pending:
+            self._backups.failures.clear(LOGS)
+            pending[1](request.outcome)
+            self._wake()
+
+    def _order_to_take(self, backup_id: str, key: str, taking: _Taking) -> TakeKey:
+        def take_in(outcome: LogOutcome) -> None:
+            assert isinstance(outcome, KeyFound)
+            taking.found = outcome
+
+        self._pending, request = (self._outbox.now, take_in), taking.request
+        return TakeKey(
+            backup_id, self._state.cluster.id, *digests_of(key, request.program), request.old_secret
+        )
+
+    def _order_to_write(self, backup_id: str, job: JobRecord, log: _Log) -> WriteLog:
+        def take_in(outcome: LogOutcome) -> None:
+            if isinstance(outcome, KeyLost):
+                log.is_lost = True
+                if (running := self._state.jobs.running.get(job.id)) and running.record is job:
+                    self._state.jobs.end(running, "failed", "another cluster has taken over its key")
+            elif isinstance(outcome, LogWritten) and outcome.files:
+                log.files, log.outline, log.confirmed, log.listings = outcome.files, outline, number, listings
+                log.records = records if job.state == "running" else {}
+            else:
+                log.records, log.outline = {}, None
+
+        cluster, outline = self._state.cluster, self._outline(job)
+        number, listings = self.next_order, self._backups.listings
+        records = {
+            f"{each.folder}/{each.id}": msgspec.msgpack.encode((FORMAT_VERSION, each))
+            for each in self._records_of(job)
+        }
+        files, held = (log.files, log.records) if log.records and len(log.files) < MOST_PARTS else ({}, {})
+        changes = {name: records.get(name) for name in held | records if held.get(name) != records.get(name)}
+        self._pending = self._outbox.now, take_in
+        return WriteLog(
+            backup_id, cluster.id, *_digests(job), self._state.term, cluster.runs, job.follows, files, changes
+        )
+
+    def _due(self) -> Iterator[tuple[JobRecord, _Log]]:
+        jobs, view = self._state.jobs, self._backups.view
+        keyed = [job.record for job in jobs.all.values() if job.record.has_open_key]
+        self._logs = {job.id: self._logs.get(job.id) or _Log() for job in keyed}
+        for job in keyed:
+            log = self._logs[job.id]
+            listed = view.listing.logs.get(_digests(job)[0], {}) if view else {}
+            if log.is_lost or (listed and not jobs.may_start(job.id)):  # Its records may be the older.
+                continue
+            is_damaged = log.listings < self._backups.listings and not log.files.items() <= listed.items()
+            if is_damaged or log.wanted > log.confirmed or log.outline != self._outline(job):
+                yield job, log
+
+    def _outline(self, job: JobRecord) -> object:
+        """What a retry needs of the records that change without a note."""
+        runs = self._state.runs.with_children(job.id) if job.state == "running" else []
+        stages = [(each.record.id, each.record.state, each.checkpoint_owner) for each in runs]
+        return job.attempt, job.state, job.ended_at, stages
+
+    def _records_of(self, job: JobRecord) -> list[Record]:
+        runs = (gang.record for gang in self._state.runs.with_children(job.id))
+        return [replace(job, program=None, traceback=""), *self._state.calls.of_job(job.id), *runs]
+
+
+def _digests(job: JobRecord) -> tuple[str, str]:
+    assert job.user_key and job.program
+    return digests_of(job.user_key, job.program)

@@ -1,0 +1,56 @@
+"""The backup agent's work on the logs of keyed jobs. It has its own queue, so no log waits for a copy."""
+
+import base64
+import hmac
+
+from msgspec import Struct
+
+
+def log_secret(token: bytes) -> bytes:
+    """What a cluster with this token seals its jobs' logs with."""
+    return base64.urlsafe_b64encode(hmac.digest(token, b"logs of jobs", "sha256"))
+
+
+class _LogOrder(Struct, tag=True):
+    backup_id: str
+    cluster: str
+    key: str  # These two are digests, as in `KeyRecord`.
+    work: str
+
+
+class TakeKey(_LogOrder):
+    """Stop any other cluster from adding to the key's log, and then read it."""
+
+    old_secret: bytes = b""
+
+
+class WriteLog(_LogOrder):
+    term: int
+    runs: int  # The cluster's count, so that no later one gives out an id that the log may hold.
+    follows: str  # The `writer` of another cluster's log that the job has gone on from.
+    files: dict[str, int]  # With sizes: those that the changes add to. Without any, they are the whole log.
+    changes: dict[str, bytes | None]  # To the controller's records.
+
+
+class KeyFound(Struct, tag=True):
+    finished: list[str] = []  # Its names among the finished keys.
+    records: dict[str, bytes] = {}
+    writer: str = ""  # Of the log, if there is one.
+    is_own: bool = False
+    problem: str | None = None  # Why no job can go on from that log.
+
+
+class LogWritten(Struct, tag=True):
+    files: dict[str, int]  # None of them if the log has lost a part, and must be written anew.
+
+
+class KeyLost(Struct, tag=True):
+    """Another cluster has taken it."""
+
+
+class LogFailed(Struct, tag=True):
+    problem: str
+
+
+LogOrder = TakeKey | WriteLog
+LogOutcome = KeyFound | LogWritten | KeyLost | LogFailed

@@ -1,0 +1,154 @@
+"""A keyed job keeps its log in the backup, so that a submit on another cluster is a retry."""
+
+import pytest
+
+from drumline.control.backup.failures import PATIENCE_S
+from drumline.control.backup.job_logs import MOST_PARTS
+from drumline.errors import ClusterUnavailableError, Error
+from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
+from drumline.protocol.control_messages import CancelJob, GetRun, OpenRun
+from drumline.protocol.job_log_messages import log_secret
+from drumline.rpc.frames import FencedError
+from tests.backup.test_confirmations import finish, sync
+from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
+
+
+@pytest.fixture
+def cluster():
+    return Cluster(Backup())
+
+
+def begin(cluster, *notes):
+    """Another submit of a running job only follows it."""
+    cluster.answer(cluster.submit(key="night"))
+    program = cluster.submitted(key="night")
+    for index, note in enumerate(notes):
+        program.call(NoteCall(program.caller, index, note))
+    return program
+
+
+def notes(program):
+    return [call.note for call in program.call(ListCalls(program.caller))]
+
+
+def stage(program, index, step, name="model", final=True):
+    program.call(NoteCall(program.caller, index, b"train"))
+    run = program.bench.answer(program.send(OpenRun(program.caller, index, name, 1, 1, {}, False)))
+    program.admit(run).result(), program.commit(run, step, final=final).result(), program.bench.work()
+    return run
+
+
+def test_each_cluster_goes_on_with_the_next_attempt_and_all_the_notes(cluster):
+    written = [b"%d" % number for number in range(MOST_PARTS + 5)]
+    begin(cluster, *written)
+    for attempt in 1, 2:
+        program = begin(Cluster(cluster.backup))
+        assert (program.caller.attempt, notes(program)) == (attempt, written)
+    assert len(cluster.backup.logs) < 5
+
+
+def test_a_note_is_confirmed_only_once_the_backup_has_it(cluster):
+    program = begin(cluster)
+    mounted, cluster.backup = cluster.backup, Backup(is_begun=False)
+    refused = program.send(NoteCall(program.caller, 0, b"first"))
+    cluster.wait(PATIENCE_S + 1)
+    with pytest.raises(ClusterUnavailableError, match="cannot record"):
+        refused.result()
+    held = program.send(NoteCall(program.caller, 0, b"second"))
+    assert not held.done and not cluster.backup.logs
+    cluster.backup = mounted
+    cluster.wait(31), held.result()
+    assert notes(begin(Cluster(mounted))) == [b"second"]
+
+
+def test_a_job_whose_key_was_taken_notes_no_more_and_its_retry_takes_it_back(cluster):
+    first = begin(cluster, b"a")
+    second = begin(other := Cluster(cluster.backup), b"a", b"b")
+    with pytest.raises(FencedError, match="taken over its key"):
+        first.call(NoteCall(first.caller, 1, b"late"))
+    second.call(CancelJob(second.caller.job))
+    assert notes(third := begin(cluster)) == [b"a", b"b"] and third.caller.attempt == 2
+    finish(cluster, "night"), cluster.work()
+    assert not cluster.backup.logs
+    with pytest.raises(KeyFinishedError):
+        begin(other)
+
+
+def test_a_run_goes_on_under_its_id_and_is_copied_again(cluster):
+    run = stage(begin(cluster), 0, 4, final=False)
+    program = begin(new := Cluster(cluster.backup))
+    assert [(call.run, call.state) for call in program.call(ListCalls(program.caller))] == [(run.id, "open")]
+    reopened = new.answer(program.send(OpenRun(program.caller, 0, "model", 1, 1, {}, False)))
+    assert reopened.saved.artifact.step == 4 and reopened.saved.holders
+    program.admit(run, after=0).result(), program.commit(run, 8, generation=1, final=True).result()
+    sync(new)
+    assert new.backup.steps() == [(1, 8)]
+
+
+def test_every_stage_and_the_model_before_them_stay_until_the_job_has_finished(cluster):
+    cluster.train(1)
+    program = begin(cluster)
+    for index in range(3):
+        stage(program, index, 10 + index)
+    program = begin(new := Cluster(cluster.backup))
+    new.work()
+    assert [call.state for call in program.call(ListCalls(program.caller))] == ["finished"] * 3
+    assert len(new.backup.steps()) == 4 and new.answer(new.send(GetRun("r2"))).saved.holders
+
+
+def test_a_stage_that_a_later_model_has_replaced_is_not_trained_again(cluster):
+    stage(program := begin(cluster), 0, 1)
+    program.call(CancelJob(program.caller.job))
+    cluster.train(2), cluster.train(3), cluster.work()
+    with pytest.raises(Error, match="r1 of 'model' is no longer in the backup"):
+        begin(Cluster(cluster.backup))
+
+
+def test_no_id_in_a_log_is_given_to_another_run(cluster):
+    unnamed = stage(begin(cluster), 0, 1, name=None)
+    cluster.wait(0.1)
+    assert Cluster(cluster.backup).train(1).id != unnamed.id
+
+
+def test_a_log_needs_its_token_and_its_program(cluster):
+    first = begin(cluster, b"a secret")
+    assert not any(b"a secret" in data for data in cluster.backup.logs.values())
+    (new := Cluster(cluster.backup)).token = b"another"
+    with pytest.raises(Error, match="DRUMLINE_OLD_TOKEN"):
+        begin(new)
+    with pytest.raises(Error, match="other arguments"):
+        new.answer(new.submit(["tuesday"], key="night", old_secret=log_secret(cluster.token)))
+    first.call(NoteCall(first.caller, 1, b"it goes on"))
+    new.answer(new.submit(key="night", old_secret=log_secret(cluster.token)))
+    assert notes(begin(new)) == [b"a secret", b"it goes on"]
+
+
+@pytest.mark.parametrize("harm", ["remove", "cut"])
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_damaged_log_is_refused_until_a_sync_has_mended_it(cluster, harm, has_ended):
+    program, logs = begin(cluster, b"a", b"b"), cluster.backup.logs
+    if has_ended:
+        program.call(CancelJob(program.caller.job)), cluster.wait(0.1)
+    data = logs.pop(path := sorted(logs)[1])
+    if harm == "cut":
+        logs[path] = data[:-8]
+    with pytest.raises(Error, match="cannot go on here"):
+        begin(Cluster(cluster.backup))
+    sync(cluster)
+    assert notes(begin(Cluster(cluster.backup))) == [b"a", b"b"]
+
+
+def test_a_job_that_failed_under_an_earlier_release_gets_its_log_too(cluster):
+    program = begin(cluster, b"once")
+    program.call(CancelJob(program.caller.job)), cluster.wait(0.1)
+    cluster.backup.logs.clear()
+    cluster.restart_controller(), sync(cluster)
+    assert notes(begin(Cluster(cluster.backup))) == [b"once"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says how long a log was")
+def test_a_new_cluster_notices_that_a_log_has_lost_its_last_file(cluster):
+    begin(cluster, b"a", b"b")
+    del cluster.backup.logs[max(cluster.backup.logs)]
+    with pytest.raises(Error):
+        begin(Cluster(cluster.backup))
