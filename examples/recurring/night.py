@@ -40,7 +40,7 @@ def train(name: str, rows: dl.Dataset, last: dl.Checkpoint | None, workers: int)
 
 
 def is_saved(name: str) -> bool:
-    """A rebuilt cluster has forgotten the job's key, but has its run from the backup."""
+    """A job with another key, or none, may have left this night half trained."""
     try:
         dl.load_checkpoint(name)
     except dl.ResumeError:

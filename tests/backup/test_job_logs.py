@@ -5,6 +5,7 @@ import pytest
 from drumline.control.backup.failures import PATIENCE_S
 from drumline.control.backup.job_logs import MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
+from drumline.protocol.backup_messages import BeginOnce
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
 from drumline.protocol.control_messages import CancelJob, GetRun, OpenRun
 from drumline.protocol.job_log_messages import log_secret
@@ -144,6 +145,49 @@ def test_a_job_that_failed_under_an_earlier_release_gets_its_log_too(cluster):
     cluster.backup.logs.clear()
     cluster.restart_controller(), sync(cluster)
     assert notes(begin(Cluster(cluster.backup))) == [b"once"]
+
+
+def test_a_key_that_called_once_is_refused_if_the_backup_has_no_log_of_it(cluster):
+    first = begin(cluster)
+    assert cluster.answer(first.send(BeginOnce(first.caller)))
+    cluster.backup.logs.clear()  # As 0.6.0 left it.
+    second = begin(new := Cluster(cluster.backup))
+    assert not new.answer(second.send(BeginOnce(second.caller)))
+
+
+NIGHT = """
+    import os, random, sys, uuid
+    import drumline as dl
+
+    def fit(gang):
+        gang.track(seen=(seen := [0]))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(5):
+                seen[0] += len(batch["id"])
+
+    for number in range(3):
+        dl.train(fit, dl.range(10), workers=1, name="model", init_from="model" if number else None)
+    unnamed = dl.train(fit, dl.range(10), workers=1).steps
+    print("has", dl.load_checkpoint("model").state["seen"], unnamed, dl.once("id", uuid.uuid4), random.random())
+    sys.exit(3)
+"""
+
+
+@pytest.mark.usefixtures("only_loopback")
+def test_a_job_goes_on_from_s3_under_another_number_and_token(make_cluster, s3_store, tmp_path):
+    options = s3_store.options(aws_access_key_id="made-up-id", aws_secret_access_key="made-up-secret")
+    old, new = make_cluster(up=False), make_cluster(up=False)
+    night, results = old.write(NIGHT), []
+    for each in old, new:
+        each.env |= {name.upper(): value for name, value in options.items()}
+        each.up(nodes=2, slots=1, backup="s3://bucket/models")
+        if each is new:
+            each.cli("submit", each.write("pass"))
+        done = each.cli("submit", "--key=night", f"--env=DRUMLINE_OLD_TOKEN={old.token}", night, check=False)
+        assert done.returncode == 3, done.output
+        results.append(done.stdout.splitlines()[-1])
+        each.kill("c0", "n0", "n1")
+    assert results[0] == results[1] and results[0].startswith("has [30] 2 ")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says how long a log was")

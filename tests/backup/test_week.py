@@ -38,10 +38,14 @@ class Week:
         self._make_cluster, self._logs = make_cluster, logs
         self.models, self.backup, self.slow = root / "models", root / "backup", root / "slow"
         self.models.mkdir(parents=True)
+        self.cluster = None
         self.build_cluster()
 
     def build_cluster(self):
-        self.cluster = self._make_cluster(backup=self.backup)
+        last, self.cluster = self.cluster, self._make_cluster(up=False)
+        if last:
+            self.cluster.dir.mkdir(mode=0o700), shutil.copy(last.dir / "token", self.cluster.dir)
+        self.cluster.up(nodes=3, slots=2, backup=self.backup)
         shutil.copy(EXAMPLE / "night.py", self.cluster.work)
         self._program = self.cluster.write(SLOWED, "slowed.py")
 

@@ -1,4 +1,5 @@
 import io
+import os
 import zipfile
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import typer
 
 from drumline.cli import archive, jobs
 from drumline.errors import InputError
+from drumline.node.programs import program_files
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 
@@ -255,6 +257,21 @@ def test_files_saved_in_the_programs_copy_outlive_its_node(make_cluster, fault):
     cluster.down() if fault == "down" else cluster.kill("n0")
     cluster.up()
     assert [path.name for path in cluster.dir.glob("nodes/n0/outputs/*/*")] == ["best"]
+
+
+def test_saved_files_are_durable_where_they_are_kept(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
+    (copy := tmp_path / "program.0").mkdir(), (copy / "best").touch()
+    kept = program_files.keep_saved(copy, tmp_path / "j1.0")
+    assert {str(kept), str(kept / "best")} <= set(synced)
+
+
+def test_a_submitted_job_that_waits_for_a_node_has_an_empty_log(make_cluster):
+    cluster = make_cluster(nodes=1)
+    cluster.cli("drain", "n0", check=False)
+    job = cluster.cli("submit", "--detach", cluster.write("pass")).stdout.strip()
+    assert cluster.cli("logs", job).stdout == ""
 
 
 def test_a_job_can_be_given_its_mixed_libraries(shared_cluster):

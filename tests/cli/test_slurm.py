@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import sys
 import tempfile
@@ -173,7 +174,7 @@ day = sys.argv[1]
 
 def stage(name):
     stages = ["appended", "training", "trained", "scored"]
-    if day == "requeued" and stages.index(name) == int(os.environ["DRUMLINE_ATTEMPT"]):
+    if day == "requeued" and stages.index(name) == int(os.environ.get("SLURM_RESTART_COUNT", 0)):
         print("stands", name, flush=True)
         time.sleep(600)
 
@@ -273,6 +274,27 @@ def test_a_killed_controller_starts_again(slurm):
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
     assert list(slurm.work.glob("backup/completed/*.step10.ended.*"))
     assert not list((slurm.work / "scratch").iterdir())
+
+
+def test_a_program_and_its_workers_get_no_rank_from_slurm(slurm):
+    (slurm.work / "night.py").write_text(
+        "import os, subprocess, drumline as dl\n"
+        "ask = lambda: subprocess.getoutput('printenv SLURM_PROCID SLURM_NTASKS SLURM_JOB_ID')\n"
+        "print('has', [ask(), dl.get(dl.remote(ask).remote())])"
+    )
+    assert slurm.wait_for_output(slurm.batch("night.py"), r"has (\[.*\])") == "['1', '1']"
+
+
+def test_a_job_goes_on_after_warning_signals(slurm):
+    job = held_at_step_6(slurm)
+    nodes = [psutil.Process(node["pid"]) for node in slurm.status(job)["nodes"]]
+    for number in signal.SIGUSR1, signal.SIGTERM:  # As `sbatch --signal` sends them: to all of a step.
+        for process in (each for node in nodes for each in [node.parent(), node, *node.children(True)]):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+    (slurm.work / "hold").unlink()
+    assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
+    assert list(slurm.work.glob("backup/completed/*.step10.ended.*"))
 
 
 def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_cluster):

@@ -12,6 +12,8 @@ import pytest
 from drumline.backup.layout import VERSION, Backup
 from drumline.backup.places import Folder
 from drumline.errors import DataLostError, Error
+from tests.backup import test_decisions
+from tests.backup.test_job_logs import begin, notes
 
 PROGRAM = """
     import os, sys, time
@@ -155,3 +157,11 @@ def test_a_place_is_a_backup_only_once_it_has_an_id(tmp_path):
     assert not backup.listing().id
     (tmp_path / "id").mkdir(), (tmp_path / "id/0123456789abcdef0123456789abcdef").touch()
     assert backup.listing().id == "0123456789abcdef0123456789abcdef"
+
+
+def test_a_stored_job_log_is_adopted(tmp_path):
+    with tarfile.open(Path(__file__).with_name("backup-1-jobs.tar.gz")) as archive:
+        files = {each.name: archive.extractfile(each).read() for each in archive}
+    (backup := test_decisions.Backup()).logs = files
+    program = begin(test_decisions.Cluster(backup))
+    assert (program.caller.attempt, notes(program)) == (1, [b"first", b"second"])

@@ -83,7 +83,7 @@ def test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster(make_cluster
         cluster = make_cluster(backup=backup)
         done = cluster.cli("submit", "--key=night", script, check=False)
         cluster.close()
-    assert "has called dl.once on an earlier cluster" in done.output
+    assert "an unfinished job on an earlier cluster, which cannot go on here" in done.output
     assert (tmp_path / "bills").read_text() == "x"
 
 

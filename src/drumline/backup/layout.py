@@ -15,7 +15,7 @@ from msgspec import Struct
 from drumline.backup.places import Place
 from drumline.durable import Versioned
 from drumline.errors import DataLostError, Error
-from drumline.protocol.backup_messages import BackupListing, RunCopy, RunDescription, RunVersion
+from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, RunCopy, RunDescription, RunVersion
 from drumline.storage.artifact_client import digest_of
 
 VERSION = 1
@@ -251,7 +251,7 @@ def _id_of_older_backup(claims: list[tuple[int, str]], copies: list[RunCopy]) ->
     """Before 0.6.0 none was written. The first claim is never removed, so it serves as one."""
     if claims:
         return claims[0][1]
-    return "unclaimed" if any(copy.is_whole for copy in copies) else ""
+    return UNCLAIMED if any(copy.is_whole for copy in copies) else ""
 
 
 def new_folder(run: str, claim: int, version: RunVersion) -> str:

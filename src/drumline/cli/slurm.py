@@ -40,6 +40,10 @@ from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 JOIN_S, STOP_S, POLL_S = 300.0, 60.0, 0.2
 _MAY_REMOVE = b"the checkpoints may go\n"  # The last word to each node, unless the backup may lack one.
+# They describe the nodes' own step, and libraries would take them for the program's rank.
+_OF_STEP = re.compile(
+    r"SLURM_(PROCID|LOCALID|NODEID|GTIDS|NPROCS|NTASKS.*|TASKS_PER_NODE|TASK_PID|STEP.*|CPU_BIND.*|SRUN_COMM_.*)"
+)
 _DRUMLINE = sys.executable, "-P", "-m", "drumline"
 
 Scratch = Annotated[
@@ -70,6 +74,7 @@ def slurm(
         token = given_token() or home.ensure_token()
     address = f"{host or _own_address(count)}:{split_address(ports.choose_addresses(1)[0])[1]}"
     os.environ.update(Endpoint([address], token).variables)
+    _ignore_warnings()
     with contextlib.ExitStack() as cleanup:
         children = _Children(cleanup)
         folder = cleanup.enter_context(_temporary(scratch))
@@ -120,6 +125,9 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
     sizing = Sizing(slots=slots or cores, memory=memory, memory_limit=f"{megabytes}MB" if megabytes else None)
     controllers, id = os.environ["DRUMLINE_ADDRESS"], os.environ["SLURMD_NODENAME"]
     signal.signal(signal.SIGTERM, lambda *_: None)
+    _ignore_warnings()
+    for name in list(filter(_OF_STEP.fullmatch, os.environ)):
+        del os.environ[name]
     with _temporary(scratch, lambda: sys.stdin.buffer.readline() == _MAY_REMOVE) as folder:
         code = -signal.SIGKILL
         while code == -signal.SIGKILL:
@@ -127,6 +135,12 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
                 hosts.become_node(ClusterFolder(folder), controllers, sizing, id, None, None, is_task=True)
             code = os.waitstatus_to_exitcode(os.waitpid(node, 0)[1])
     raise typer.Exit(int(code != 0))
+
+
+def _ignore_warnings() -> None:
+    """Those of `sbatch --signal`. Children inherit this, and a program may still set a handler."""
+    for number in signal.SIGUSR1, signal.SIGUSR2:
+        signal.signal(number, signal.SIG_IGN)
 
 
 class _Children:

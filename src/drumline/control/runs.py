@@ -1,6 +1,6 @@
 """Runs and their commits. A commit and an abort change one record, so they have one order."""
 
-from collections.abc import Collection, Container
+from collections.abc import Callable, Collection, Container
 from functools import partial
 
 from msgspec.structs import replace
@@ -48,6 +48,7 @@ class Runs:
         self._outbox, self._events, self._membership = outbox, events, membership
         self._cluster, self._forgotten = outbox.cluster, forgotten
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
+        self.is_reading: Callable[[], bool] = lambda: False  # Another cluster may be numbering runs.
         self.all = {record.id: GangRun(record) for record in records}
         self._of_workers = [gang for gang in self.all.values() if gang.record.opener]
         self._last_rank = max((record.ranked_at for record in records), default=0.0)
@@ -135,16 +136,11 @@ class Runs:
                 gang.record.terms = request.terms
                 self._outbox.save(gang.record)
             return gang
-        if request.workers < 1 or request.slots_per_worker < 1:
-            raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
-        resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
+        resumed = self.check_new(request)
         saved, processor = (resumed.saved, resumed.processor) if resumed else (None, None)
-        fewest = request.min_workers or request.workers
-        if reason := misfit(fewest, need := self._need_of(request), self._membership.could_return()):
-            raise GangRefusedError(reason)
-        self._cluster.runs += 1
+        need = self._need_of(request)
         shape = request.workers, need.slots, request.terms
-        record = RunRecord(f"r{self._cluster.runs}", job, request.index, request.name, *shape, saved)
+        record = RunRecord(self._new_id(request), job, request.index, request.name, *shape, saved)
         record.memory = need.memory
         record.processor, record.started_at = processor, self._events.wall_clock()
         earlier = {(each.record.name, each.record.state) for each in self.of_job(job)}
@@ -160,6 +156,23 @@ class Runs:
         start = f"resumes {saved.owner} at step {saved.step}" if saved else "starts at step 0"
         self._events.add("run opened", record.id, f"{request.name or 'a run'} of job {job} {start}")
         return gang
+
+    def check_new(self, request: OpenRun) -> RunRecord | None:
+        """Raises if no run could begin. Returns the one that it would resume."""
+        if request.workers < 1 or request.slots_per_worker < 1:
+            raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
+        resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
+        fewest = request.min_workers or request.workers
+        if reason := misfit(fewest, self._need_of(request), self._membership.could_return()):
+            raise GangRefusedError(reason)
+        return resumed
+
+    def _new_id(self, request: OpenRun) -> str:
+        if request.is_group and self.is_reading():
+            self._cluster.groups += 1
+            return f"g{self._cluster.groups}"
+        self._cluster.runs += 1
+        return f"r{self._cluster.runs}"
 
     def _need_of(self, request: OpenRun) -> Need:
         asked = Need(request.slots_per_worker, request.memory)
@@ -431,8 +444,9 @@ class Runs:
     def _forget(self, gang: GangRun) -> None:
         record = gang.record
         self._archive.forget_run(record.id)
-        self._forgotten.add(number_of(record.id))
-        self._outbox.save(self._forgotten)
+        if is_run_id(record.id):
+            self._forgotten.add(number_of(record.id))
+            self._outbox.save(self._forgotten)
         self._outbox.delete(RunRecord, record.id)
         del self.all[record.id], self._by_job[record.job][record.index]
         if not self._by_job[record.job]:

@@ -36,6 +36,7 @@ class ClusterRecord(Record):
     folder = "cluster"
     jobs: int = 0  # How many there have been, which numbers the next.
     runs: int = 0
+    groups: int = 0  # Those of a cluster that only read its backup, whose owner numbers the runs.
     stale: str | None = None  # The proof that these records lack a commit, once a node has given one.
     checked_restarts: frozenset[str] = frozenset()  # Since each of these, the nodes have vouched for them.
     doubt: Doubt | None = None
@@ -227,6 +228,7 @@ class BackupRecord(Record):
     runs_listed: int | None = None  # The cluster's count of runs when that need arose.
     backup_id: str = ""  # Empty until it has been listed.
     has_moved: bool = False  # The place is another than at the last listing that was accepted.
+    runs_when_left: int = 0  # The cluster's count of runs when it gave up the place, which is then empty.
 
 
 class CallRecord(Record):

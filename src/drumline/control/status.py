@@ -150,6 +150,7 @@ class StatusBoard:
             timed_out=record.timed_out,
             lacks_program=self._jobs.lacks_program(record),
             first_attempt=record.first_attempt,
+            is_submitted=record.program is not None,
         )
 
     def _waiting_for(self, job: Job) -> str | None:

@@ -63,6 +63,7 @@ from drumline.rpc.sockets import own_host_towards
 
 # Beside a store this large, a warm parent's memory is negligible.
 STAY_WARM_STORE_BYTES = 128 * 10**6
+WARNING_S = 10.0  # A batch system's SIGTERM that has not ended the job by then was only a warning.
 UNNOTED_COPY_S = 10.0
 
 
@@ -260,6 +261,10 @@ class NodeDaemon:
         # Whatever stops the node signals its programs too. One that then exits with 0 has not finished.
         if not self._stopping.is_set():
             await self._membership.call(end)
+        elif not self._config.obeys_sigterm:
+            await asyncio.sleep(WARNING_S)
+            self._stopping.clear()
+            await self._membership.call(DriverEnded(end.caller, None))
 
     async def _report_unnoted_copies(self) -> None:
         """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""

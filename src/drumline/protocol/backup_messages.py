@@ -7,6 +7,8 @@ from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.rpc.frames import Request
 
+UNCLAIMED = "unclaimed"  # The id of a backup that has copies, but neither an id nor a claim.
+
 
 class RunVersion(Struct, frozen=True, order=True):
     """How far a run had come. Only `has_ended` can fall, when a failed run is retried."""

@@ -170,6 +170,7 @@ class JobStatus(Struct):
     first_attempt: int = 0  # Of its last retry.
     lacks_program: bool = False  # It is running, and no live node holds its program.
     retried_at: float | None = None  # When its last retry began. `started_at` is of its first try.
+    is_submitted: bool = False
 
 
 class GangStatus(Struct):

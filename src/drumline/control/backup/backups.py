@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from drumline.control import schema
-from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise
+from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise, with_lost_id
 from drumline.control.backup.contents import Contents, by_name, version_of, wanted_of
 from drumline.control.backup.failures import RETRY_S, Failures
 from drumline.control.effects import NotYet
@@ -45,7 +45,9 @@ class Backups:
 
     def __init__(self, state: ClusterState, stored: Mapping[str, bytes]) -> None:
         self._state, self._outbox, self._runs = state, state.outbox, state.runs
-        self.record = next(iter(schema.load(stored, BackupRecord)), None)
+        record = next(iter(schema.load(stored, BackupRecord)), None)
+        self.record: BackupRecord | None = record if record and record.place else None
+        self._left: BackupRecord | None = None if self.record else record
         self.view: View | None = None
         self.refusal: str | None = None  # Why this cluster must not use the backup.
         self.wants_claim = self.wants_listing = False
@@ -83,14 +85,19 @@ class Backups:
         if place is None or place == (before or ""):
             return
         if place:
+            if left := self._left:
+                left.is_closed |= cluster.runs > left.runs_when_left
+                left.needs_listing, left.runs_listed = True, cluster.runs
+                self.record, self._left = left, None
             if self.record and self.record.backup_id:  # Its listing will show whether it is the same.
                 self.record.place, self.record.has_moved = place, True
             else:
                 self.record = new_record(self._state, place)
             self._outbox.save(self.record)
-        else:
-            self.record = None
-            self._outbox.delete(BackupRecord, "place")
+        elif self.record:  # It says which copies are whose, should the cluster be given that backup again.
+            self.record.place, self.record.runs_when_left = "", cluster.runs
+            self._outbox.save(self.record)
+            self.record, self._left = None, self.record
         if before:
             self._state.events.add("backup changed", cluster.id, f"from {before} to {place or 'none'}")
 
@@ -142,10 +149,11 @@ class Backups:
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
         if not self.record:
             return None
-        record = self.record = recognise(self._state, self.record, request.listing)
+        listing = with_lost_id(self.record, request.listing)
+        record = self.record = recognise(self._state, self.record, listing)
         self.failures.heard_at = self.listed_at = self._outbox.now
         self.wants_listing, self.listings = False, self.listings + 1
-        view = self._take_in(record, request.listing)
+        view = self._take_in(record, listing)
         self._check_last_order(view)
         self._state.copies.spare(None)
         ahead = view.contents.run_ahead()
@@ -376,6 +384,15 @@ class Backups:
                 self._note_failure(record.id, "no live node holds its checkpoint")
         if view.claim.is_held and view.listing.lacks_id_file and self.failures.may_try(ID):
             yield ID, messages.WriteId(view.listing.id)
+        if self.listings < self._listings_wanted:  # The rest may take long, and can wait.
+            return
+        for record in (
+            contents.to_move_out(wanted) if view.claim.is_held and self._state.membership.live else ()
+        ):
+            failure = self.failures.get(record.id)
+            if self.failures.may_try(record.id) and not (failure and failure.is_damage):
+                folder = contents.whole[record.id].folder
+                yield record.id, messages.RestoreCopy(folder, self._state.membership.infos())
         # Only while it could be copied again.
         for record in filter(self.has_holders, records if view.claim.is_held else ()):
             copy = contents.whole.get(record.id)

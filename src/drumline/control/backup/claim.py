@@ -1,8 +1,10 @@
 """Whether the backup is this cluster's, judged from its record and a listing."""
 
+from msgspec.structs import replace
+
 from drumline.control.schema import BackupRecord
 from drumline.control.state import ClusterState
-from drumline.protocol.backup_messages import BackupListing, ClaimBackup
+from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, ClaimBackup
 
 ADVICE = "Start this cluster with another --backup, or start a new cluster from this backup"
 _FOREIGN = f"the backup holds another cluster's runs, and this one has runs of its own. {ADVICE}"
@@ -11,6 +13,15 @@ _FOREIGN = f"the backup holds another cluster's runs, and this one has runs of i
 def new_record(state: ClusterState, place: str) -> BackupRecord:
     has_runs = state.cluster.runs > 0
     return BackupRecord("place", place, state.cluster.epoch, was_read=has_runs, is_closed=has_runs)
+
+
+def with_lost_id(record: BackupRecord, listing: BackupListing) -> BackupListing:
+    """A purge by age takes the id and the claims first. Its owner then knows the backup by its copies."""
+    if listing.id != UNCLAIMED or not record.was_claimed or not record.backup_id or record.has_moved:
+        return listing
+    known = {(run, claim) for run, (claim, _) in record.adopted.items()}
+    is_own = all(copy.claim == record.claim or (copy.run, copy.claim) in known for copy in listing.copies)
+    return replace(listing, id=record.backup_id) if is_own else listing
 
 
 def recognise(state: ClusterState, record: BackupRecord, listing: BackupListing) -> BackupRecord:

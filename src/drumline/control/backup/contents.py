@@ -15,7 +15,7 @@ FINISHED_RUNS_KEPT = 2  # The older one is there in case the newer is damaged, o
 
 
 class Contents:
-    """A copy goes only if the records say that its run is deleted or superseded, or a whole one replaces it.
+    """A copy goes only if its run is deleted, or is superseded and on nodes, or a whole one replaces it.
 
     Runs' numbers are given again by each cluster, so a copy is a run's only if this cluster wrote it or
     adopted the run from it. Any other is a stray, and is left alone.
@@ -99,10 +99,21 @@ class Contents:
             if self._runs.is_deleted(id):
                 surplus += copies
             elif gang := self._runs.all.get(id):
-                others = wanted.get(gang.record.name or "", [])
-                is_superseded = others and gang.record not in others and all(map(self.can_stand_in, others))
-                surplus += copies if is_superseded else self._replaced(gang.record, copies)
+                record = gang.record
+                is_elsewhere = not record.saved or self._state.copies.holders(record.saved)
+                may_go = is_elsewhere and self._is_superseded(record, wanted)
+                surplus += copies if may_go else self._replaced(record, copies)
         return list(dict.fromkeys(copy.folder for copy in surplus))
+
+    def to_move_out(self, wanted: dict[str, list[RunRecord]]) -> list[RunRecord]:
+        """Superseded runs that no live node holds. Their copies go once they have been restored."""
+        records = (gang.record for id in self.whole if (gang := self._runs.all.get(id)))
+        unheld = (each for each in records if each.saved and not self._state.copies.holders(each.saved))
+        return [each for each in unheld if self.is_copied(each) and self._is_superseded(each, wanted)]
+
+    def _is_superseded(self, record: RunRecord, wanted: dict[str, list[RunRecord]]) -> bool:
+        others = wanted.get(record.name or "", [])
+        return bool(others) and record not in others and all(map(self.can_stand_in, others))
 
     def _replaced(self, record: RunRecord, copies: list[RunCopy]) -> list[RunCopy]:
         whole = self.whole.get(record.id)

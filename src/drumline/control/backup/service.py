@@ -7,7 +7,7 @@ from drumline.control import resuming
 from drumline.control.backup.adopted_jobs import adopt_job
 from drumline.control.backup.backups import KEYS, OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import Confirmations
-from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S
+from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.schema import BackupRecord, RunRecord, load, number_of
@@ -64,6 +64,7 @@ class BackupService:
         self.handlers |= dict.fromkeys(
             [messages.AwaitBackup, messages.AwaitKeys], self._confirmations.confirm
         )
+        state.runs.is_reading = lambda: bool(backups.record and not backups.record.is_closed)
         state.confirming.is_in_backup = self._has_commit
 
     def prepare_for(self, request: object) -> None:
@@ -92,7 +93,13 @@ class BackupService:
             if not self._logs.is_taking(request.key):
                 self._await_listing(record)
             self._take_key(record, request.key, request)
-        if isinstance(request, OpenRun | DeleteCheckpoint):
+        if isinstance(request, OpenRun) and not request.is_group:
+            if not (record.is_closed or self._backups.wants_claim):  # A call that is refused claims nothing.
+                self._check_usable(record.was_read and not self._backups.to_adopt())
+                self._await_listing(record)
+                self._runs.check_new(request)
+            self._take_over(record, request)
+        if isinstance(request, DeleteCheckpoint):
             self._take_over(record, request)
         if isinstance(request, OpenRun | FindCheckpoint):
             # The backup may know more than records that an operator has just confirmed.
@@ -104,7 +111,7 @@ class BackupService:
                 if isinstance(request, OpenRun) and not request.resume:
                     raise NotYet  # A job that has started again waits for it as it would for a leader.
                 self._check_usable(is_known=False)
-            self._await_listing(record)
+            self._await_listing(record, is_needed=isinstance(request, FindCheckpoint) and not request.is_id)
         if isinstance(request, DeleteCheckpoint):
             gang = self._runs.all.get(request.run)
             if gang and gang.record.name is not None:
@@ -157,17 +164,23 @@ class BackupService:
         if record.is_closed and record.epoch == self._state.cluster.epoch:
             return
         if self._state.membership.records:
-            self._backups.wants_claim = True
+            # A claim that fails is given up with its request, or it would hold up every restore.
+            self._backups.wants_claim = not self._failures.problem("", SILENCE_S)
             self._check_usable(is_known=False)
         if isinstance(request, DeleteCheckpoint):  # A gang is refused anyway.
             raise ClusterUnavailableError("a new cluster changes its backup only once a node has joined it")
 
-    def _await_listing(self, record: BackupRecord) -> None:
-        """Another cluster may be changing it."""
-        is_fresh = record.is_closed or self._outbox.now - self._backups.listed_at <= FRESH_S
-        if not is_fresh and not self._failures.problem("", SILENCE_S):
+    def _await_listing(self, record: BackupRecord, is_needed: bool = False) -> None:
+        """Another cluster may be changing it. Unless one `is_needed`, a failure lets the request go on."""
+        view = self._backups.view
+        is_fresh = view and not view.claim.absence and self._outbox.now - self._backups.listed_at <= FRESH_S
+        if record.is_closed or is_fresh:
+            return
+        if not (problem := self._failures.problem("", SILENCE_S, SYNC_PATIENCE_S * is_needed)):
             self._backups.wants_listing = True
             raise NotYet
+        if is_needed:
+            raise ClusterUnavailableError(f"the backup cannot be read: {problem}")
 
     def _check_usable(self, is_known: bool) -> None:
         if self._backups.refusal:

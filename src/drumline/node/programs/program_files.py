@@ -7,7 +7,7 @@ import os
 import shutil
 from pathlib import Path
 
-from drumline.durable import make_folder, replace_file
+from drumline.durable import make_folder, replace_file, sync
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +73,11 @@ def keep_saved(copy: Path, target: Path) -> Path | None:
         saved += [path for path in paths if unpacked.get(path) != path.lstat().st_mtime_ns]
     while target.exists():  # An earlier cluster had the same job number.
         target = target.with_name(f"{target.name}+")
+    changed: set[Path] = set()
     for path in saved:
         make_folder((moved := target / path.relative_to(copy)).parent)
         path.rename(moved)
+        changed |= {moved.parent, moved} if moved.is_file() and not moved.is_symlink() else {moved.parent}
+    for path in changed:  # Before the job counts as finished.
+        sync(path)
     return target if saved else None

@@ -1,0 +1,13 @@
+# `drumline slurm` deleted a model's only copies
+
+**Found by** an independent check of the launchers (a model).
+
+**How it showed.** The backup's mount was away when Slurm ended the job. The finished model was then nowhere.
+
+**Cause.** Each node removed its folder as it ended, and never learnt that the last sync had failed.
+
+**Fix.** A node removes checkpoints only on a word that the launcher sends after a sync has succeeded. Otherwise it keeps its folder, and
+prints the command that salvages it. Such folders must be removed by hand. A job without `--backup` still ends with its checkpoints, as the
+manual says.
+
+**Test.** `tests/cli/test_slurm.py`: `test_checkpoints_that_the_backup_lacks_stay_and_can_be_salvaged`.
