@@ -168,7 +168,8 @@ NIGHT = """
     for number in range(3):
         dl.train(fit, dl.range(10), workers=1, name="model", init_from="model" if number else None)
     unnamed = dl.train(fit, dl.range(10), workers=1).steps
-    print("has", dl.load_checkpoint("model").state["seen"], unnamed, dl.once("id", uuid.uuid4), random.random())
+    rows = dl.load_checkpoint("model").state["seen"]
+    print("has", rows, unnamed, dl.once("id", uuid.uuid4), random.random())
     sys.exit(3)
 """
 
