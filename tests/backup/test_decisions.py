@@ -136,8 +136,6 @@ class Cluster(Bench):
         for _ in "claim", "restore":
             self.work()
             self.wait(0.1)
-        if not answer.done:  # A restored commit that was unconfirmed waits for its holders' notes.
-            self.wait(0.1)
         return answer.result()
 
     def begin(self, name="model", resume=False):

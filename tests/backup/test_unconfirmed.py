@@ -44,7 +44,7 @@ def test_old_records_do_not_withdraw_what_the_backup_holds(is_asked_first, final
     assert cluster.backup.steps() == [(1, 20)]
     for node in cluster.nodes.values():
         node.copies.clear()
-        node.witness = None
+        node.witness, node.is_slow = None, False  # A restored commit waits for its holders' notes.
     cluster.restart_controller(old)
     if is_asked_first:
         cluster.send(FindCheckpoint("model"))
