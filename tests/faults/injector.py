@@ -30,6 +30,7 @@ LONGEST_CLIENT_ABSENCE_S = 6
 SLOWNESS = 12
 FLAP_S = 0.3, 4  # The bounds on how long a flapping link stays down, or up.
 HARMS = {"cut by resets": "reset", "cut for large packets": "large"}
+RESETS_PER_S, RESET_SHARES = 3, (0.05, 0.2, 1)  # Each takes such a share of one host's connections.
 LOSES_DISK = ("wipe", "old disk", "corrupt")
 
 
@@ -200,6 +201,8 @@ class Injector:
                 SICKNESSES[fault.kind](self._cluster, *victims)
             )
             self._after(fault, sickness.close)
+        elif fault.kind == "resets":
+            self._reset(fault, victims)
         elif fault.kind == "pause":
             self._cluster.hide_from_leader(*victims)
             self._signal(victims, signal.SIGSTOP)
@@ -279,6 +282,21 @@ class Injector:
 
         if not self._note(fault, victims, self._may_go(fault, victims)):
             self._after(fault, cure)
+
+    def _reset(self, fault, victims):
+        rng, at_s = random.Random(fault.pick), 0
+
+        def reset():
+            namespace, share = (
+                self._cluster.namespace(rng.choice([*victims, CLIENT])),
+                rng.choice(RESET_SHARES),
+            )
+            namespace.reset([each for each in namespace.connections() if rng.random() < share])
+
+        self._note(fault, victims)
+        while at_s < fault.duration_s:
+            self._in(at_s, reset)
+            at_s += rng.expovariate(RESETS_PER_S)
 
     def _links(self, kind, victims):
         """Each sender and receiver."""

@@ -33,6 +33,7 @@ from tests.faults.schedule import (
     draw_with_links,
     draw_with_move,
     draw_with_replicas,
+    draw_with_resets,
     draw_with_sickness,
 )
 from tests.faults.sickness import SICKNESSES, SickHosts
@@ -221,11 +222,13 @@ def main():
     parser.add_argument("--replicas", action="store_true", help="strike a gang that has replicas")
     parser.add_argument("--resizes", action="store_true", help="a gang of 7 that may share 2 slots")
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
+    parser.add_argument("--resets", action="store_true", help="reset any connections, inside hosts too")
     parser.add_argument("--sick", action="store_true", help="leave nodes alive, but slow, full or failing")
     parser.add_argument("--tables", action="store_true", help="give the model sharded tables")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
     drawing = draw_with_replicas if args.replicas else draw_with_sickness if args.sick else drawing
+    drawing = draw_with_resets if args.resets else drawing
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)

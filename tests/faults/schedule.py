@@ -166,3 +166,14 @@ def draw_with_sickness(seed, steps, epochs):
         for fault, kind in zip((first, *schedule.faults[1:3]), rng.sample(SICKNESSES, 3), strict=False)
     ]
     return replace(schedule, namespaces=True, memory=TIGHT, faults=tuple(faults))
+
+
+def draw_with_resets(seed, steps, epochs):
+    """Connections of every kind are reset, inside hosts too. The rows overflow the stores."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"resets {seed}")
+    first = replace(schedule.faults[0], point=None, delay_s=round(rng.uniform(0, 0.5), 3))
+    faults = [
+        replace(fault, kind="resets", target="all", duration_s=round(rng.uniform(2, 8), 3), for_good=False)
+        for fault in (first, *schedule.faults[1:3])
+    ]
+    return replace(schedule, namespaces=True, memory=TIGHT, load=True, faults=tuple(faults))

@@ -11,6 +11,7 @@ from tests.faults.schedule import (
     draw_with_links,
     draw_with_move,
     draw_with_replicas,
+    draw_with_resets,
     draw_with_sickness,
 )
 from tests.faults.trial import RESIZING, TABLES, prepare
@@ -43,6 +44,15 @@ def test_sick_nodes_break_no_promise(seed, short_job, tmp_path):
     if not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     outcome = run_seed(seed, short_job, tmp_path, draw_with_sickness)
+    assert outcome.problems == {}
+    assert outcome.faults
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_resets_of_any_connection_break_no_promise(seed, short_job, tmp_path):
+    if not namespaces_work():
+        pytest.skip("needs iproute2, nftables and the right to make network namespaces")
+    outcome = run_seed(seed, short_job, tmp_path, draw_with_resets)
     assert outcome.problems == {}
     assert outcome.faults
 

@@ -69,6 +69,15 @@ class Namespace:
         elements = _elements(hook, addresses, harm)
         self.nft(f"add {elements}\ndelete {elements}")
 
+    def connections(self):
+        """The own and the other address of each."""
+        listed = subprocess.check_output([*self.prefix, "ss", "-Htn", "state", "established"], text=True)
+        return [tuple(line.split()[2:4]) for line in listed.splitlines()]
+
+    def reset(self, connections):
+        if chosen := " or ".join(f"( src {own} and dst {other} )" for own, other in connections):
+            subprocess.run([*self.prefix, "ss", "-HtnK", chosen], check=True, capture_output=True)
+
     def processes(self):
         """The ids of those that were started in it."""
         own = os.readlink(_net(self.pid))
