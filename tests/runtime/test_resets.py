@@ -329,3 +329,38 @@ def test_an_actor_outlasts_a_reset_as_it_first_uses_a_ref(shared_cluster):
     print(dl.get(Joins.remote().put.remote()))
     """
     assert shared_cluster.run(HEAD + program).stdout == "1\n"
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "dl.get(dl.remote(max_retries=0)(waits).remote(1))",
+        "len(dl.range(1).map_batches(waits).collect())",
+    ],
+)
+def test_running_tasks_and_queries_outlast_resets_of_their_links(shared_cluster, work):
+    program = f"""
+    import pathlib, tempfile
+    folder = pathlib.Path(tempfile.mkdtemp(dir=".")).absolute()
+
+    def waits(given):
+        with open(folder / "runs", "a") as file:
+            file.write("x")
+        while not (folder / "go").exists():
+            time.sleep(0.01)
+        return given
+
+    async def reset():
+        while not (folder / "runs").exists():
+            await asyncio.sleep(0.01)
+        workers = [link.connection for link in session.workers._links.values()]
+        for each in filter(None, [*workers, *session.node_links._answering]):
+            each.on_close((closed := asyncio.Event()).set)
+            each.abort()
+            await closed.wait()
+        (folder / "go").touch()
+
+    threading.Thread(target=session.run, args=[reset()]).start()
+    print({work}, (folder / "runs").read_text())
+    """
+    assert shared_cluster.run(HEAD + COUNTER + program).stdout == "1 x\n"

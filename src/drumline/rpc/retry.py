@@ -12,6 +12,7 @@ T = TypeVar("T")
 
 # Of one exchange, in a row. A proxy whose server has died takes connections and drops them for ever.
 MOST_RESETS, RESET_PAUSE_S = 200, 0.05
+FEW_RESETS = 5  # For a caller that can do without the answer.
 
 
 def outlasting_resets(exchange: Callable[[], T]) -> T:

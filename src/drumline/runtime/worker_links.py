@@ -200,7 +200,7 @@ class WorkerLinks:
         raise ConnectionLostError(f"{address} takes no connections")
 
     async def _dial_again(self, link: WorkerLink, address: str) -> None:
-        """The actor answers once its present call has ended. If it has died, nothing listens."""
+        """The worker answers once its present call has ended. If it has died, nothing listens."""
 
         with BackgroundTasks() as tasks:
             dialing = tasks.spawn(self._dial(address), is_awaited=True)

@@ -5,12 +5,13 @@ import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.errors import Error
 from drumline.protocol.store_messages import SILENT_SOURCE_S, ObjectInfo, ReadRanges
 from drumline.protocol.types import NodeInfo
-from drumline.rpc.retry import attempts_async
+from drumline.rpc.retry import FEW_RESETS, attempts_async, outlasting_resets_async
 from drumline.rpc.sockets import refuses
 from drumline.runtime.nodes.health import RETURN_S, Trouble, crowd_s
 from drumline.runtime.session import Session
@@ -94,7 +95,8 @@ class Absences:
         return False
 
     async def _read_nothing(self, node: NodeInfo) -> None:
-        await self._session.pool.ask(node.store_address, ReadRanges([]), SILENT_SOURCE_S)
+        ask = partial(self._session.pool.ask, node.store_address, ReadRanges([]), SILENT_SOURCE_S)
+        await outlasting_resets_async(ask, FEW_RESETS)
 
     async def _read_past_crowd(self, node: NodeInfo) -> None:
         """The driver's own dial may wait behind the executors'."""

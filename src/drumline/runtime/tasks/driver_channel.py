@@ -22,7 +22,7 @@ def _first_caller(gate: Gate) -> tuple[Channel, Setup]:
 
 
 class DriverChannel:
-    """An actor whose connection is reset waits for the program to dial again, until its node ends it."""
+    """A worker whose connection is reset waits for the program to dial again, until its node ends it."""
 
     def __init__(self, gate: Gate, lease: str) -> None:
         self._gate, self._lease = gate, lease

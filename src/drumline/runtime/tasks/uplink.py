@@ -16,7 +16,7 @@ REJOIN_FOR_S, REJOIN_PAUSE_S = 10.0, 0.2
 
 
 class Uplink:
-    """Runs on its client's loop. After a reset the worker ends, unless it is one of the user's actors."""
+    """Runs on its client's loop. After a reset it joins again, unless its worker is a gang's member."""
 
     connection: Connection
     on_answer: Callable[[m.Answer], None]

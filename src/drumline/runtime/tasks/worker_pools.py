@@ -92,9 +92,10 @@ async def _run_worker(
     on_started: Callable[[_StartedWorker], None],
     label: str = "",
     preload: Preload = PLAIN,
-    outlasts_resets: bool = False,
 ) -> ActorExit:
     """Start a worker on its lease, pass its reports to its owner, and return how it ended."""
+    is_users = isinstance(owner, WorkerPool) or owner.order.is_users  # So it may write the user's files.
+    outlasts_resets = is_users or lease.kind != "gang"  # A training gang restarts instead.
     try:
         link = await job.workers.start(lease, label, preload, outlasts_resets)
     except ActorDiedError as error:
@@ -106,7 +107,6 @@ async def _run_worker(
     del job.owners[lease.id]
     if on_end := job.joined.pop(lease.id, None):
         on_end(link.is_end_confirmed)
-    is_users = isinstance(owner, WorkerPool) or owner.order.is_users  # So it may write the user's files.
     may_commit = on_end and lease.node in job.pools.cluster.nodes
     if not link.is_end_confirmed and lease.kind != "gang" and (is_users or may_commit):
         await job.workers.give_up(lease)  # Before its calls run again.
@@ -131,6 +131,8 @@ class WorkerPool:
         return self._pool.lacks_slots
 
     def on_report(self, report: Report) -> None:
+        if worker := self._workers.get(report.lease):  # It is sent one batch at a time.
+            worker.link.numbered.confirm_all()
         references, done = self._job.references, [outcome.call for outcome in report.outcomes]
         tasks = self.dispatcher.reported(
             report.lease, done, report.seconds, report.unstarted, self._loop.time()
@@ -343,9 +345,7 @@ class ActorSupervisor:
             if self._lease is lease:
                 self._worker = worker
 
-        end = await _run_worker(
-            self._job, self, lease, on_started, self.name, self.order.preload, self.order.is_users
-        )
+        end = await _run_worker(self._job, self, lease, on_started, self.name, self.order.preload)
         self._processes -= 1
         if self._lease is lease:
             self._end(end, for_good=False)
