@@ -1,9 +1,12 @@
+import asyncio
 import os
+from unittest.mock import Mock
 
 import pytest
 
+from drumline.cli.follow import relay_output
 from drumline.node.programs import program_log
-from drumline.protocol.node_messages import LogChunk
+from drumline.protocol.node_messages import LogChunk, ReadLog
 
 
 @pytest.fixture(autouse=True)
@@ -80,3 +83,25 @@ def test_the_newest_output_that_a_full_disk_refuses_is_read_and_written_later(
     assert program_log.read_newest(path, 0, 4, recorder.unwritten) == LogChunk(8, b"fghi")
     refusals.clear()
     assert recorder.flush() is None and all_of(program_log.Recorder(path)) == expected
+
+
+def test_an_ended_log_is_on_the_disk_with_its_names(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
+    record(tmp_path / "j1.0.log", bytes(15))
+    assert synced == [f"{tmp_path}/j1.0.log", f"{tmp_path}/j1.0.log.10", str(tmp_path)]
+
+
+def test_the_controllers_copy_makes_up_for_what_a_power_cut_has_spoilt():
+    async def ask_controller(request):
+        if not isinstance(request, ReadLog):
+            job = Mock(id="j1", state="failed", attempt=0, attempt_nodes=["n0"])
+            return Mock(jobs=[job], nodes=[Mock(id="n0", state="alive")])
+        return LogChunk(start := max(request.offset, 2), b"abcdef"[start:])
+
+    async def ask_node(_, request, __):
+        return LogChunk(request.offset, b"abc\0\0"[request.offset :])
+
+    client, got = Mock(ask=ask_controller, nodes=Mock(ask=ask_node)), bytearray()
+    asyncio.run(relay_output(client, "j1", lambda _, data: got.extend(data), follow=False))
+    assert got == b"abcdef"

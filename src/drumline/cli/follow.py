@@ -50,11 +50,12 @@ async def relay_output(
         job = find_job(status, id)
         if not is_whole:
             attempt, is_whole = job.first_attempt, True
-        is_last_read = not follow or job.state != "running" or job.attempt > attempt
+        is_over = job.state != "running" or job.attempt > attempt
+        is_last_read, read = is_over or not follow, _read_ended if is_over else _read
         if attempt < len(job.attempt_nodes):
             node = job.attempt_nodes[attempt]
             address = next((n.address for n in status.nodes if n.id == node and n.state == "alive"), None)
-            has_answered = address is not None and await relay(partial(_read, client, address))
+            has_answered = address is not None and await relay(partial(read, client, address))
             if is_last_read and not has_answered:
                 if address and (failures := failures + 1) < LAST_READ_TRIES:
                     continue
@@ -88,6 +89,17 @@ async def _read_copy(client: ClusterClient, request: ReadLog) -> LogChunk | None
         return await client.ask(request)
     except Error:  # The job's outcome is still to be told.
         return None
+
+
+async def _read_ended(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:
+    """The controller's bytes come first, since a power cut spoils the end of a running program's log."""
+    copy = await _read_copy(client, request) or LogChunk(request.offset, b"")
+    if copy.data and copy.offset == request.offset:
+        return copy
+    if (own := await _read(client, address, request)) is None or not copy.data:
+        return own
+    before = own.data[: max(copy.offset - own.offset, 0)]
+    return LogChunk(own.offset, before) if before else copy
 
 
 async def _read(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:

@@ -9,6 +9,7 @@ import os
 import select
 from pathlib import Path
 
+from drumline import durable
 from drumline.protocol.node_messages import LogChunk
 
 log = logging.getLogger(__name__)
@@ -57,6 +58,9 @@ class Recorder:
                 self.flush()
         if error := self.flush():
             log.warning("the last output of %s is only in memory: %s", self.path, error)
+        with contextlib.suppress(OSError):  # Before the program's end is told.
+            for each in *(_file(self.path, start) for start in sorted(_starts(self.path))), self.path.parent:
+                durable.sync(each)
 
     def flush(self) -> OSError | None:
         try:
