@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
@@ -202,3 +203,35 @@ print(marshal.loads(link.recv(1000)), flush=True)
     with open(ring, "rb", buffering=0):
         told = subprocess.check_output([sys.executable, "-c", program], pass_fds=[ring] * has_ring, text=True)
     assert told.strip() == str((file_watcher.CHILD, "", None) if has_ring else None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the functions that the library wraps try again"
+)
+def test_an_alarm_fails_no_open_inside_libc_or_its_loader(night):
+    program = """import ctypes
+def fit(gang):
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+    for _ in range(100_000):
+        try:
+            ctypes.CDLL(top / "missing.so")
+        except OSError as error:
+            if is_interrupted := "Interrupted" in str(error):
+                break
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    return is_interrupted
+
+answer(*dl.train(fit, workers=1).values)
+"""
+    assert night(program) == [False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is ended, since a signal could fail its opens"
+)
+def test_a_static_child_that_sets_a_handler_runs_under_yama(monkeypatch):
+    monkeypatch.setattr(seccomp, "_make_handler_restart", Mock(side_effect=PermissionError))
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as child:
+        seccomp._protect_or_end(child.pid, 1)
+    assert child.returncode == 0
