@@ -278,6 +278,16 @@ def stat_of(pid: int | str) -> ProcessStat:
     return ProcessStat(fields[0].decode(), *(int(fields[number - 3]) for number in (5, 20, 22, 52)))
 
 
+def times_scheduled(pid: int) -> int | None:
+    """It stays the same while the process sleeps. None if that runs, waits for a core, or has gone."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_bytes()
+    except OSError:
+        return None
+    switches = (line.split()[1] for line in status.splitlines() if b"ctxt_switches:" in line)
+    return None if b"\nState:\tR" in status else sum(map(int, switches))
+
+
 @cache
 def process_began_ns() -> int:
     ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])

@@ -19,6 +19,7 @@ from drumline.control.effects import (
     Write,
     Written,
 )
+from drumline.linux import signal_reach
 from drumline.protocol import control_messages as messages
 from drumline.protocol import types
 from drumline.protocol.node_messages import Assign, DropCopies, PruneArtifacts
@@ -35,6 +36,7 @@ class FakeNode:
         self.witness, self.term_id = None, ""
         self.versions, self.processor = {}, messages.Processor()
         self.ailments, self.copied_bytes = messages.Ailments(), {}
+        self.pid = 0  # With one, it is on the leader's host.
 
 
 class Answer:
@@ -146,7 +148,7 @@ class Bench:
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies
         )
         report.processor, report.witness, report.term_id = node.processor, node.witness, node.term_id
-        report.ailments = node.ailments
+        report.ailments, report.pid, report.reach = node.ailments, node.pid, signal_reach() * bool(node.pid)
         if isinstance((answer := self.send(report, peer)).effect, Reply):
             node.info, node.peer = replace(node.info, incarnation=answer.result()), peer
             node.term, node.term_id = leader.term, leader.term_id

@@ -2,12 +2,15 @@
 
 import contextlib
 import re
+from types import SimpleNamespace
 
 import pytest
 
 from drumline import cgroups
-from drumline.node.memory_watch import Use, choose_victim, slots_for
-from drumline.protocol.types import Caller, Lease
+from drumline.node.config import NodeConfig
+from drumline.node.memory_watch import MemoryWatch, Use, choose_victim, slots_for
+from drumline.protocol.needs import Need
+from drumline.protocol.types import Caller, Lease, NodeInfo
 from tests.faults.hosts import Hosts
 
 MARGIN = 100
@@ -146,3 +149,13 @@ def test_a_task_has_the_memory_that_an_earlier_jobs_objects_took(tmp_path):
         hosts._size += ("--memory-limit=1200MB",)
         hosts.up().run(PRELUDE + "held = [dl.put(np.ones(20 * 2**17)) for _ in range(24)]")
         hosts.run(PRELUDE + "as_tasks([700])")
+
+
+def test_a_task_that_ran_out_of_memory_needs_no_more_slots_on_a_larger_node():
+    config = NodeConfig("n0", "", [], slots=2, store_capacity=2**24, memory_limit=2**30)
+    watch = MemoryWatch(config, SimpleNamespace(touched_bytes=lambda: 0))
+    uses = [Use(Lease(id, Caller("j1", 0), "p", "n0", 1, "batch"), 2**29) for id in ("l1", "l2")]
+    need = Need(1, watch._overuse(uses[1], uses).memory)
+    own = NodeInfo("n0", 1, "", "", "", 2, 0, worker_bytes=watch.worker_bytes)
+    larger = NodeInfo("n1", 1, "", "", "", 1, 0, worker_bytes=2**32)
+    assert (need.slots_on(own), need.slots_on(larger)) == (2, 1)

@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import math
+import signal
+import subprocess
 import threading
 import time
 from types import SimpleNamespace
@@ -10,14 +12,15 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from drumline.control.membership import SILENCE_S
+from drumline.control.membership import HELD_UP_S, SILENCE_S
 from drumline.node import pulse
 from drumline.protocol.health_messages import StillAlive
+from drumline.protocol.neighbours import is_held_up
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from tests.control.harness import Bench
 from tests.control.test_failover import dead
-from tests.support.waiting import PATIENCE_S
+from tests.support.waiting import PATIENCE_S, wait_for
 
 KEY = b"key"
 
@@ -141,3 +144,28 @@ def test_the_leader_counts_it_only_for_the_incarnation_that_is_alive():
     bench.wait(SILENCE_S + 0.2)
     assert bench.send(StillAlive("n1", 1)).result() is False
     assert dead(bench) == ["n1", "n2"]
+
+
+def test_the_leader_waits_longer_for_a_neighbour_that_waits_for_its_host():
+    bench = Bench()
+    for pid, id in enumerate(["n1", "n2"], 1):
+        bench.kill(id)
+        bench.nodes[id].pid = pid
+        bench.register(id)
+        bench.nodes[id].is_silent = True
+    bench.machine.see_neighbours_with(lambda pid: pid != 2)
+    bench.nodes["n3"].is_silent = True  # It is on another host.
+    bench.wait(HELD_UP_S)
+    assert dead(bench) == ["n2", "n3"]
+    bench.wait(SILENCE_S + 1)
+    assert dead(bench) == ["n1", "n2", "n3"]
+
+
+def test_a_process_that_wants_a_core_is_held_up_and_a_paused_one_is_not():
+    with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as process:
+        try:
+            wait_for(lambda: is_held_up(process.pid))
+            process.send_signal(signal.SIGSTOP)
+            wait_for(lambda: not is_held_up(process.pid))
+        finally:
+            process.kill()

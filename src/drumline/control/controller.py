@@ -64,8 +64,8 @@ class Controller:
         self._membership, self._allocator, self._restarts = state.membership, state.allocator, restarts
         self._vouching = Vouching(state)
         state.jobs.may_start = lambda job: self._is_current or self._vouching.knows_job(job)
-        self.board, self._moves = StatusBoard(state), Moves(state)
         self._preemption, self._draining = Preemption(state), Draining(state)
+        self.board, self._moves = StatusBoard(state), Moves(state, self._preemption)
         self._stalls = Stalls(state, lambda job: self.board.waiting_for(job, self._awaited_by))
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
@@ -109,6 +109,9 @@ class Controller:
     def is_spent(self) -> bool:
         """Whether a new term must begin."""
         return bool(self._lifted) and self.is_settled
+
+    def see_neighbours_with(self, is_held_up: Callable[[int], bool]) -> None:
+        self._membership.is_held_up = is_held_up
 
     def last_words(self, error: Exception) -> dict[str, bytes | None]:
         """What to write once `handle` has raised this. Nothing, if it was at work for nobody."""
@@ -293,9 +296,9 @@ class Controller:
         pools.take_overdue()
         pools.close_unclaimed(elapsed_s, self._state.jobs.is_attached)
         self._allocator.fit_adopted(waited_s=self._outbox.now - self._rebuilt_at)
-        self._state.jobs.end_overdue(self._rebuilt_at, pools.has_actors)
+        self._state.jobs.end_overdue(self._rebuilt_at, self._has_actors)
         self._stalls.ask_for_stacks()
-        self._state.generations.refuse_overdue()
+        self._state.generations.refuse_overdue(self._state.runs.all)
         self._moves.give_way()
         self._draining.review()
         self._state.jobs.place_drivers()
@@ -305,6 +308,9 @@ class Controller:
         pools.rebalance()
         self._preemption.review()
         self._nodes.spread_attempts()
+
+    def _has_actors(self, job: str) -> bool:
+        return self._allocator.pools.has_actors(job) or self._state.runs.has_group(job)
 
     def _fail_culprits(self) -> None:
         for fault in self._faults.records:

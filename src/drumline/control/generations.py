@@ -14,7 +14,7 @@ from drumline.control.jobs import Jobs
 from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.scheduling.allocator import Allocator
-from drumline.control.scheduling.gang_queue import Ticket
+from drumline.control.scheduling.gang_queue import Ticket, misfit
 from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.control.schema import RunRecord
 from drumline.errors import Error, GangRefusedError
@@ -26,6 +26,7 @@ from drumline.protocol.control_messages import (
     SavedCheckpoint,
 )
 from drumline.protocol.move_messages import LeaseRelays
+from drumline.protocol.needs import Need
 from drumline.protocol.types import Lease
 from drumline.rpc.frames import FencedError, Request
 
@@ -106,10 +107,11 @@ class Generations:
         if request.has_yielded:
             self.note_yield(gang)
         if record.ended_by == "yield":  # A program that has started again does not know.
-            request = replace(request, has_yielded=True, queue_timeout_s=None)
+            request = replace(request, has_yielded=True)
         if not (ticket := self._queue.tickets.get(record.id)):
             ticket = self.ticket_for(gang, request, request.sizes or (record.workers, record.workers))
             ticket.is_nested = call.peer != self._jobs.running[record.job].driver
+            self._refit(gang, ticket)
             if reason := self._queue.refusal(ticket):
                 raise GangRefusedError(reason)
             self._queue.add(ticket)
@@ -124,6 +126,19 @@ class Generations:
         ticket.memory = record.memory
         ticket.starts_after, ticket.priority = gang.starts_after, self._jobs.priority_of(record.job)
         return ticket
+
+    def _refit(self, gang: GangRun, ticket: Ticket) -> bool:
+        """Its memory may take another number of slots on the nodes that are left. Returns whether it does."""
+        if not (record := gang.record).memory:
+            return False
+        draining = self._membership.draining
+        nodes = [node for node in self._membership.infos() if node.id not in draining]
+        slots = Need(record.slots_asked or record.slots_per_worker, record.memory).slots_everywhere(nodes)
+        if not ticket.misfit(nodes) or misfit(ticket.workers, Need(slots, record.memory), nodes):
+            return False
+        record.slots_per_worker = ticket.slots_per_worker = slots
+        self._outbox.save(record)
+        return True
 
     def hold_back(self, gang: GangRun, until: float) -> None:
         """Its members on a silent node may wake until then."""
@@ -147,7 +162,10 @@ class Generations:
             with Blame(ready[0].request.caller.job):
                 self._start(runs[ready[0].run], *ready)
 
-    def refuse_overdue(self) -> None:
+    def refuse_overdue(self, runs: dict[str, GangRun]) -> None:
+        for ticket in self._queue.tickets.values():
+            if not ticket.machines and self._refit(runs[ticket.run], ticket):
+                self._queue.note_nodes_changed()
         for ticket, reason in self._queue.overdue():
             self.leave_queue(ticket.run, GangRefusedError(reason))
             self._events.add("gang refused", ticket.run, reason)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from drumline.control.generations import GangRun
 from drumline.control.scheduling.placement import crowding, left_out
+from drumline.control.scheduling.preemption import Preemption
 from drumline.control.scheduling.slots import Machine
 from drumline.control.scheduling.step_model import TYPICAL_LOAD, Candidate, landmarks_of
 from drumline.control.state import ClusterState
@@ -30,12 +31,13 @@ WANTED = "another gang is waiting for the free slots"
 
 
 class Moves:
-    """Owns the spare leases. They take only slots that no gang could use, and give way to one that can.
+    """Owns the spare leases. They take only slots that no gang could use, and give way to gangs and actors.
 
     They are not durable. A new leader learns them from the nodes, as it does the members'.
     """
 
-    def __init__(self, state: ClusterState) -> None:
+    def __init__(self, state: ClusterState, preemption: Preemption) -> None:
+        self._preemption, self._pools = preemption, state.allocator.pools
         self._outbox, self._events, self._membership = state.outbox, state.events, state.membership
         self._runs, self._generations = state.runs, state.generations
         self._table, self._queue = state.allocator.table, state.allocator.queue
@@ -81,7 +83,17 @@ class Moves:
             barred = [*request.slowness, *(node for node, kind in kinds.items() if kind not in own)]
             admission = replace(admission, unreachable=[*admission.unreachable, *admission.avoid, *barred])
         ticket = self._generations.ticket_for(gang, admission, (record.fewest or record.size, record.size))
-        return now > WORTH_SPREADING * self._queue.crowding_if_placed(ticket, gang.slots_by_machine())
+
+        def crowding_if(freed: Counter[Machine]) -> float:
+            return self._queue.crowding_if_placed(ticket, gang.slots_by_machine() + freed)
+
+        to_beat = now / WORTH_SPREADING
+        gains = (as_it_is := crowding_if(Counter())) < to_beat
+        if request.slowness:
+            return gains
+        if self._preemption.make_room_to_spread(gang, crowding_if, min(to_beat, as_it_is)) or gains:
+            self._queue.claim(record.id, ticket.priority)
+        return gains
 
     def note(self, request: NoteMove) -> None:
         self._runs.checked(request.caller, request.run)
@@ -90,9 +102,20 @@ class Moves:
 
     def give_way(self) -> None:
         """Call it as time passes."""
-        gangs = [gang for gang in self._runs.all.values() if gang.spares] if self._queue.tickets else []
-        spare_slots = sum(held.slots for gang in gangs for held in gang.spares.values())
-        if not (gangs and self._queue.could_use(self._table.firm + spare_slots)):
+        actors = [want for want in self._pools.unserved_for(0) if want.kind == "actor"]
+        gangs = (
+            [gang for gang in self._runs.all.values() if gang.spares] if self._queue.tickets or actors else []
+        )
+        spare: Counter[Machine] = Counter()
+        for held in (held for gang in gangs for held in gang.spares.values()):
+            spare[held.machine] += held.slots
+        shut_out = any(
+            machine.firm < want.slots_on(machine.info) <= machine.firm + slots
+            for want in actors
+            for machine, slots in spare.items()
+            if machine.info.id not in want.avoid and not machine.is_draining
+        )
+        if not (shut_out or (gangs and self._queue.could_use(self._table.firm + spare.total()))):
             self._wanted_since = None
             return
         if self._wanted_since is None:

@@ -67,6 +67,9 @@ class Runs:
         """Its own runs, and those that its child processes began."""
         return [gang for gang in self.all.values() if job in (gang.record.job, gang.record.parent)]
 
+    def has_group(self, job: str) -> bool:
+        return any(gang.record.live and gang.record.is_group for gang in self.of_job(job))
+
     def is_unissued(self, owner: str) -> bool:
         """Whether this is a run's id that these records have not given out yet."""
         return is_run_id(owner) and number_of(owner) > (self._cluster.doubt or self._cluster).runs
@@ -141,13 +144,14 @@ class Runs:
         need = self._need_of(request)
         shape = request.workers, need.slots, request.terms
         record = RunRecord(self._new_id(request), job, request.index, request.name, *shape, saved)
-        record.memory = need.memory
+        record.memory, record.slots_asked = need.memory, request.slots_per_worker
         record.processor, record.started_at = processor, self._events.wall_clock()
         earlier = {(each.record.name, each.record.state) for each in self.of_job(job)}
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         record.parent, record.goes_with_job = request.parent, request.name is None
+        record.is_group = request.is_group
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)
@@ -332,6 +336,8 @@ class Runs:
             elif gang.record.state == "open":
                 self._generations.leave_queue(gang.record.id, FencedError(reason))
                 self._generations.abort(gang, gang.record.current, reason)
+                if gang.record.is_group:
+                    self.finish_unchanged(gang)
 
     def prepare_retry(self, job: str, calls: Collection[int]) -> None:
         """The failed runs of these calls may go on. Until one does, it stays failed for all who ask."""

@@ -174,6 +174,8 @@ class RunRecord(Record):
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
     withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.
     memory: int = 0  # For each member. It uses only nodes on which `slots_per_worker` have that much.
+    slots_asked: int = 0  # For each member, before its memory is counted. 0.6.0 noted none.
+    is_group: bool = False  # As in `OpenRun`.
     stands: bool = False  # `saved` is unconfirmed, but someone may have it, so it is never withdrawn.
 
     @property

@@ -37,7 +37,7 @@ from drumline.protocol import (
 )
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError
-from drumline.protocol.neighbours import end_processes_of
+from drumline.protocol.neighbours import end_processes_of, is_held_up
 from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
@@ -124,6 +124,7 @@ class ControllerServer:
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
+        machine.see_neighbours_with(is_held_up)
         machine.backups.use(self._config.backup)
         if machine.backups.place:
             self.on_backup()

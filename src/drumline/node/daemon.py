@@ -1,6 +1,7 @@
 """A node: connects its store, workers, checkpoint store and drivers to the controller and to programs."""
 
 import asyncio
+import logging
 import os
 import time
 
@@ -13,6 +14,7 @@ from drumline.node.ailments import Checkup
 from drumline.node.attempts import Attempts
 from drumline.node.checkpoint_store import CheckpointStore
 from drumline.node.config import NodeConfig
+from drumline.node.cut_off import CutOffWatch
 from drumline.node.folder import NodeFolder
 from drumline.node.forker import Forkers
 from drumline.node.interpreters import Interpreters
@@ -33,10 +35,17 @@ from drumline.protocol.control_messages import (
     Heard,
     Heartbeat,
     LeaseEnded,
+    ListNodes,
     Processor,
     Register,
 )
-from drumline.protocol.health_messages import DiskError, GetAilments, LinkIsBusy, NodeIsFull
+from drumline.protocol.health_messages import (
+    DiskError,
+    GetAilments,
+    GetTimeWithLeader,
+    LinkIsBusy,
+    NodeIsFull,
+)
 from drumline.protocol.insight_messages import Profile, TakeStacks
 from drumline.protocol.node_messages import (
     ECHO_TIMEOUT_S,
@@ -60,6 +69,8 @@ from drumline.rpc.connection import Connection, Routes, serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import own_host_towards
+
+log = logging.getLogger(__name__)
 
 # Beside a store this large, a warm parent's memory is negligible.
 STAY_WARM_STORE_BYTES = 128 * 10**6
@@ -113,6 +124,7 @@ class NodeDaemon:
         )
         self._store.link.on_busy = lambda rate: self._workers.tell_programs(LinkIsBusy(config.id, rate))
         self._memory = MemoryWatch(config, self._store.memory)
+        self._workers.on_fork = self._checkup.note_start
         self._workers.on_start = self._memory.worker_started.set
         pool = ConnectionPool(key)
         self._checkpoints = CheckpointStore(
@@ -134,6 +146,8 @@ class NodeDaemon:
             membership.call,
         )
         self._drivers.on_done = self._drop_scratch
+        self._cut_off = CutOffWatch(key)
+        self._watching: asyncio.Task[None] | None = None
         self._usage = Usage(folder.path)
         self._profiler = Profiler(self._processes, self._workers, self._drivers)
 
@@ -151,6 +165,7 @@ class NodeDaemon:
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
         )
         self._routes.add(LookAtPaths, lambda _, request: disk.look_apart(states_of, tuple(request.paths)))
+        self._routes.add(GetTimeWithLeader, lambda *_: self._cut_off.time_with_leader_s)
         self._routes.add(GetAilments, lambda *_: self._checkup.ailments)
         self._routes.add(HoldArtifact, self._hold_artifact)
         self._routes.add(ReadPart, lambda _, request: self._checkpoints.read(request))
@@ -239,7 +254,7 @@ class NodeDaemon:
         )
 
     def on_heartbeat_answered(self, heard: Heard) -> None:
-        self._wards.lease_s = heard.ward_lease_s
+        self._wards.lease_s, self._cut_off.heard = heard.ward_lease_s, heard
         leaders = {address.rpartition(":")[0] for address in self._config.controllers}  # Present or future.
         self._workers.guard_all(heard.has_other_hosts or len(leaders) > 1)
         if self._folder.witness(self._config.id, heard):
@@ -252,6 +267,15 @@ class NodeDaemon:
     def on_pulse(self, alive_at: float) -> None:
         """On any thread. A node that counts as alive must keep its workers too."""
         self._wards.renew(alive_at)
+        self._cut_off.note_answer(alive_at)
+
+    async def _end_programs_if_cut_off(self) -> None:
+        """Their ends are reported as any kill is, in case no leader has started them again."""
+        while True:
+            await self._cut_off.wait(self._info, lambda: self._membership.call(ListNodes()))
+            for process in filter(None, map(self._drivers.process_of, self._drivers.callers)):
+                log.warning("ending the program with pid %d, since this node is cut off", process.pid)
+                process.kill()
 
     def _report_lease_end(self, lease: str) -> None:
         ailments = self._checkup.ailments
@@ -282,6 +306,11 @@ class NodeDaemon:
         self._attempts.announce(order.attempts)
         self._workers.assign(order.leases, order.abort_reasons)
         self._drivers.assign(order.drivers)
+        if order.drivers:
+            self._watching = self._watching or self._tasks.spawn(self._end_programs_if_cut_off())
+        elif self._watching:
+            self._watching.cancel()
+            self._watching = None
         self._drop_ended_jobs()
 
     def _drop_ended_jobs(self) -> None:

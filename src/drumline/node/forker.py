@@ -8,14 +8,16 @@ from collections.abc import Collection
 
 import msgspec
 
-from drumline import libc_shim
+from drumline import libc_shim, linux
 from drumline.node.environment import path_for, worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import PLAIN, Preload, WorkerSite
+from drumline.rpc.background import BackgroundTasks
 
 IDLE_PARENT_S = 10.0
+LOOK_S, STILL_LOOKS = 1.0, 30
 
 
 class _Parent:
@@ -40,13 +42,25 @@ class _Parent:
 
     async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo:
         socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
-        answer = await asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
+        answer = await self._answer()
         if not answer:
             raise ConnectionError
         forked: WorkerInfo | str = msgspec.msgpack.decode(answer, type=WorkerInfo | str)
         if isinstance(forked, str):
             raise OSError(forked)
         return forked
+
+    async def _answer(self) -> bytes:
+        """Its imports may take any time, as long as it does something or waits for a core."""
+        with BackgroundTasks() as tasks:
+            receiving = asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
+            answer, looks, before = tasks.spawn(receiving, is_awaited=True), 0, None
+            while not (await asyncio.wait([answer], timeout=LOOK_S))[0]:
+                now = linux.times_scheduled(self.process.pid)
+                looks, before = looks + 1 if now is not None and now == before else 0, now
+                if looks >= STILL_LOOKS:
+                    raise TimeoutError(f"the process that forks them has hung for {looks * LOOK_S:g} s")
+            return answer.result()
 
 
 class Forker:
@@ -79,6 +93,9 @@ class Forker:
                     break
                 except ConnectionError:
                     self._retire_parent()
+                except TimeoutError:
+                    self._retire_parent()
+                    raise
             else:
                 raise OSError("the process that forks them keeps ending; see the node's log")
             process = self._processes.watch(info.pid)

@@ -19,7 +19,7 @@ from drumline.protocol.health_messages import StillAlive
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
-from drumline.rpc.frames import ConnectionLostError, FencedError, Request
+from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
 from drumline.rpc.retry import attempts_async
 
 log = logging.getLogger(__name__)
@@ -91,12 +91,13 @@ class LeaderSession:
         if self._leader:
             self._leader.notify(request)
 
-    async def call(self, request: Request[None]) -> None:
+    async def call(self, request: Request[R]) -> R:
         """Repeat the request until a leader answers it, however long that takes."""
         async for _ in attempts_async(math.inf, REFUSED_RETRY_S):
             with contextlib.suppress(ClusterUnavailableError):
                 if self._link:
                     return await self._link.call(request, timeout_s=None)
+        raise AssertionError("the attempts have no end")
 
     async def drain(self, node: str) -> None:
         """Returns once nothing more can be moved off the node, or at once if no controller leads."""

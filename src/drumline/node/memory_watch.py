@@ -86,7 +86,9 @@ class MemoryWatch:
 
     def _overuse(self, victim: Use, uses: Sequence[Use]) -> Overuse:
         is_past_share = victim.bytes * self._slots > self.worker_bytes * victim.lease.slots
-        return Overuse(victim.bytes, self.limit_bytes, slots_for(victim, uses, self._slots), is_past_share)
+        slots = slots_for(victim, uses, self._slots)
+        memory = (slots - 1) * self.worker_bytes // self._slots + 1 if slots and self.worker_bytes else 0
+        return Overuse(victim.bytes, self.limit_bytes, slots, is_past_share, memory)
 
     async def _idle(self) -> None:
         self.worker_started.clear()

@@ -92,6 +92,7 @@ class Workers:
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
         self.on_start: Callable[[], None] = lambda: None
+        self.on_fork: Callable[[str | None], None] = lambda problem: None
 
     @property
     def leases(self) -> list[Lease]:
@@ -236,6 +237,16 @@ class Workers:
                     raise OSError("its lease ended while the job's libraries were being built")
             return building.result()
 
+    async def _fork(self, site: WorkerSite, preload: Preload, files: list[int]) -> tuple[WorkerInfo, Process]:
+        try:
+            forked = await self._forkers.fork(site, preload, files)
+        except OSError as error:
+            if not preload.python:  # A job's own libraries are not held against the node.
+                self.on_fork(f"its workers do not start: {error}")
+            raise
+        self.on_fork(None)
+        return forked
+
     async def _run_process(self, worker: _WorkerProcess) -> Exit:
         preload = (
             await self._preload_unless_ended(worker) if worker.request.libraries else worker.request.preload
@@ -249,7 +260,7 @@ class Workers:
                     handed.callback(os.close, files[-1])
                 files += [end.fileno() for end in link[1:]]
                 site = self._site_of(worker.lease)
-                info, worker.process = await self._forkers.fork(site, preload, files)
+                info, worker.process = await self._fork(site, preload, files)
                 if link or self._wards.guards_all or (site.lease.kind == "gang" and not site.lease.in_group):
                     await self._guard(worker, *link[:1])
             worker.started.set_result(info)

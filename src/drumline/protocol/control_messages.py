@@ -324,7 +324,7 @@ class OpenRun(Request[Run], id=115):
     opener: str | None = None  # The lease of the task or actor that asks. The run does not outlast it.
     parent: str | None = None  # The submitted job whose child process asks.
     memory: int = 0  # For each worker.
-    is_group: bool = False  # Of plain actors, which save nothing.
+    is_group: bool = False  # From `reserve`. It holds actors, and ends with the program's attempt.
 
 
 class Placement(Struct, frozen=True):

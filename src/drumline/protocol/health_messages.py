@@ -79,3 +79,7 @@ class GetAilments(Request[Ailments], id=657):
 
 class DiskError(Error):
     """A node's disk refuses writes or does not answer, though it may have room."""
+
+
+class GetTimeWithLeader(Request[float], id=658):
+    """From a node that has lost the leader to another: for how long it has had one without a break."""

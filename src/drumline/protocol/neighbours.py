@@ -1,4 +1,4 @@
-"""Lets the leader end the processes of a silent node on its own host. See journal/wardens.md."""
+"""Lets the leader look at a silent node on its own host, and end its processes. See journal/wardens.md."""
 
 import contextlib
 import os
@@ -35,3 +35,12 @@ def end_processes_of(folder: Path, node_pid: int) -> None:
             for pid in found:
                 with contextlib.suppress(OSError):
                     os.kill(pid, signal.SIGKILL)
+
+
+def is_held_up(node_pid: int) -> bool:
+    """Whether a thread of it waits for a core, or its loop for the kernel, as for a page of memory."""
+    with contextlib.suppress(OSError):
+        threads = os.listdir(f"/proc/{node_pid}/task")
+        states = (linux.stat_of(f"{node_pid}/task/{each}").state for each in threads)
+        return linux.stat_of(node_pid).state == "D" or "R" in states
+    return False

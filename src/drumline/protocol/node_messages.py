@@ -140,6 +140,7 @@ class Overuse(Struct, frozen=True):
     limit_bytes: int  # The node's, for its store and all its processes.
     slots: int  # With so many, its task would have fewer neighbours. 0 if it had none that could make way.
     is_past_share: bool  # Of its slots. If not, the node may be short of memory for other reasons.
+    memory: int = 0  # The least that takes `slots` on this node. Other nodes work out their own.
 
     def __str__(self) -> str:
         peak, limit = (f"{size / 2**20:,.0f} MiB" for size in (self.peak_bytes, self.limit_bytes))

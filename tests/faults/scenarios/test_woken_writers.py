@@ -24,6 +24,8 @@ import drumline as dl
 HERE = pathlib.Path(sys.argv[1])
 
 def fate_of(pid):
+    if not psutil.pid_exists(pid):  # Its node runs, and has reaped it.
+        return "gone"
     # One that has SIGKILL runs no more code, but needs a turn on a core to become a zombie.
     pending = pathlib.Path(f"/proc/{pid}/status").read_text().partition("ShdPnd:")[2].split()[0]
     return "zombie" if int(pending, 16) >> (signal.SIGKILL - 1) & 1 else psutil.Process(pid).status()
@@ -215,11 +217,11 @@ def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs
     assert has_ended
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a node that runs renews its own lease")
 def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make_hosts):
     _, node = start(cluster := make_hosts(), "program")
     cluster.cut_off(node)
-    wait_for((cluster.work / "seen").exists, "its successor")
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
     (cluster.work / "go").touch()
     zombie = int((cluster.work / "first").read_text())
     wait_for(lambda: (cluster.work / "saved").exists() or not is_running(zombie), "it to save or end")

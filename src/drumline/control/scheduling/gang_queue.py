@@ -86,6 +86,7 @@ class GangQueue:
         self._reserving: Ticket | None = None
         self._uncleared: list[Machine] = []
         self._places_kept: dict[str, tuple[float, int]] = {}  # Until when, and at what priority.
+        self._claims: dict[str, tuple[float, int]] = {}  # Likewise.
         self._batch_turn_ends, self._batch_turn_priority = 0.0, 0
         self._ahead = "other work"  # What last held back the rest of the queue.
         self._nodes_changed = False
@@ -108,6 +109,7 @@ class GangQueue:
 
     def remove(self, run: str) -> Ticket | None:
         self._places_kept.pop(run, None)
+        self._claims.pop(run, None)
         ticket = self.tickets.pop(run, None)
         if ticket is self._reserving:
             self._release()
@@ -119,6 +121,10 @@ class GangQueue:
     def keep_place(self, run: str, priority: int) -> None:
         """Hold other gangs back briefly, since an aborted one is about to ask for its slots again."""
         self._places_kept[run] = self._outbox.now + PLACE_KEPT_S, priority
+
+    def claim(self, run: str, priority: int) -> None:
+        """Hold lower gangs back briefly, since slots are being freed for this one."""
+        self._claims[run] = self._outbox.now + PLACE_KEPT_S, priority
 
     def note_nodes_changed(self, dying: Machine | None = None) -> None:
         self._nodes_changed = True
@@ -164,6 +170,7 @@ class GangQueue:
         """The tickets to refuse, and why. Call it as time passes."""
         now, refusals = self._outbox.now, []
         self._places_kept = {run: kept for run, kept in self._places_kept.items() if kept[0] > now}
+        self._claims = {run: claim for run, claim in self._claims.items() if claim[0] > now}
         self._examined_firm = None
         if any(map(self._is_unresponsive, self._uncleared)):
             self._release()
@@ -176,16 +183,13 @@ class GangQueue:
                 if ticket.lacking and (reason := self.refusal(ticket)):
                     refusals.append((ticket, reason))
                     continue
-            has_timeout = ticket.request.queue_timeout_s is not None
-            if ticket.lacking and not has_timeout and now - ticket.lacking_since > NODE_RETURN_S:
-                waited = f"gave up after {NODE_RETURN_S:g} s"
-                refusals.append((ticket, f"{waited} of waiting for {ticket.lacking}"))
-            elif (
-                ticket.request.queue_timeout_s is not None
-                and not ticket.machines
-                and now - max(ticket.since, ticket.starts_after) > ticket.request.queue_timeout_s
-            ):
-                waited = f"queue_timeout passed after {ticket.request.queue_timeout_s:g} s"
+            timeout_s = ticket.request.queue_timeout_s
+            if timeout_s is None or ticket.request.has_yielded:  # Then only the wait for nodes has an end.
+                limit_s = max(NODE_RETURN_S, timeout_s or 0)
+                if ticket.lacking and now - ticket.lacking_since > limit_s:
+                    refusals.append((ticket, f"gave up after {limit_s:g} s of waiting for {ticket.lacking}"))
+            elif not ticket.machines and now - max(ticket.since, ticket.starts_after) > timeout_s:
+                waited = f"queue_timeout passed after {timeout_s:g} s"
                 refusals.append((ticket, f"{waited} of waiting for {self.waiting_for(ticket)}"))
         self._nodes_changed = False
         return refusals or self._deadlocked()
@@ -250,10 +254,10 @@ class GangQueue:
         counts = Counter(ticket.machines).items()
         return sum(max(0, count * ticket.slots_per_worker + min(0, m.free)) for m, count in counts)
 
-    def could_use(self, slots: int) -> bool:
+    def could_use(self, slots: int, priority: float = -math.inf) -> bool:
         """Whether a gang that has reserved nothing is waiting for no more than so many slots."""
         waiting = (ticket for ticket in self.tickets.values() if not (ticket.lacking or ticket.machines))
-        return any(ticket.slots <= slots for ticket in waiting)
+        return any(ticket.slots <= slots and ticket.priority >= priority for ticket in waiting)
 
     def room(self, at_least: int) -> list[tuple[NodeInfo, int]]:
         """The nodes that a gang could use, with their slots."""
@@ -357,6 +361,9 @@ class GangQueue:
         for run, (_, priority) in self._places_kept.items():
             if priority > ticket.priority or (priority == ticket.priority and not ticket.restarting):
                 return f"run {run}, which is restarting"
+        for run, (_, priority) in self._claims.items():
+            if priority > ticket.priority:
+                return f"run {run}, whose job has a higher priority"
         return None
 
     def _bar_for(self, ticket: Ticket, young: Counter[Machine], is_overdue: bool) -> ActorBar | None:
@@ -393,9 +400,10 @@ class GangQueue:
             self._ahead = "long tasks, which were cut short before"
 
     def crowding_if_placed(self, ticket: Ticket, freed: Counter[Machine]) -> float:
-        """For a running gang, which would free those slots. It takes none that a waiting gang could use."""
+        """For a running gang, which would free those slots. It leaves any to equal and higher gangs."""
         ticket.awaited_workers = ticket.workers
-        if self._reserving or self.could_use(self._table.firm) or not self.would_fit(ticket, freed):
+        is_wanted = self.could_use(self._table.firm, ticket.priority)
+        if self._reserving or is_wanted or not self.would_fit(ticket, freed):
             return math.inf
         placed, machines = self._place(ticket, self._room_for(ticket, freed))
         return crowding(Counter(placed), Counter(machines))

@@ -34,6 +34,8 @@ from drumline.runtime.tasks.notes import JobNotes
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
+ACTOR_STARTS_TRIED = 4  # The leader passes over each node on which one has failed.
+
 
 class JobState:
     """What the task manager shares with its worker pools and actors."""
@@ -188,7 +190,10 @@ class WorkerPool:
         if overuse.fits_nowhere(self._job.pools.cluster.nodes.values()):
             self.dispatcher.give_up(lease.id, f"{why}. {FITS_NOWHERE}")
         elif task := self.dispatcher.take_back(lease.id, overuse.calls_for_slots):
-            task.call.slots = overuse.slots
+            if overuse.memory:
+                task.call.memory = max(task.call.memory, overuse.memory)
+            else:  # That node's slots have no memory to their name.
+                task.call.slots = overuse.slots
             self._job.references.ready.append(task)
 
     def _on_shun(self, trouble: Trouble) -> None:
@@ -237,6 +242,7 @@ class ActorSupervisor:
         self._setting = job.setting_of(order.constructor)
         self.name = order.constructor.name or self._definition.name
         self._processes = 0  # Those that were given up on count until they are gone.
+        self._failed_starts = 0
         self.calls = ActorCalls(order.max_restarts)
         self.exit: ActorExit | None = None  # Set once it has ended for good.
         self._exit_calls: list[TaskRecord] = []
@@ -347,7 +353,11 @@ class ActorSupervisor:
 
         end = await _run_worker(self._job, self, lease, on_started, self.name, self.order.preload)
         self._processes -= 1
-        if self._lease is lease:
+        self._failed_starts = self._failed_starts + 1 if end.cause == "not started" else 0
+        if self._lease is lease and self._pool and 0 < self._failed_starts < ACTOR_STARTS_TRIED:
+            self._pool.release(lease)  # It has no state yet, so this is no restart.
+            self._lease = None
+        elif self._lease is lease:
             self._end(end, for_good=False)
         elif self.exit:
             self.exit = ActorExit(self.exit.cause, self.exit.message, self.exit.detail, end.is_confirmed)
