@@ -8,6 +8,7 @@ from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
+from drumline.protocol.call_messages import NoteCall
 from drumline.protocol.control_messages import Witness
 from tests.control.harness import Bench
 from tests.control.test_runs import start
@@ -26,7 +27,7 @@ def listen(bench):
         if node.peer:
             heard = bench.send(messages.Heartbeat(0, 0), node.peer).result()
             before = node.witness.revision if node.witness else 0
-            node.witness = Witness(id, max(before, heard.saved_revision), heard.epoch)
+            node.witness = Witness(id, max(before, heard.saved_revision), heard.epoch, heard.deeds)
 
 
 def snapshot(bench):
@@ -246,3 +247,32 @@ def test_no_operator_lifts_a_verdict_that_a_second_node_bears_out(second):
     for ask in early.result, lambda: confirm(bench):
         with pytest.raises(ClusterUnavailableError, match="disk is old"):
             ask()
+
+
+def test_records_that_lack_a_finished_key_do_not_run_it_again():
+    disk = snapshot(bench := Bench())
+    program = bench.submitted(key="night")
+    bench.send(messages.DriverEnded(program.caller, 0), bench.nodes["n0"].peer).result()
+    bench.wait(1), listen(bench)
+    roll_back(bench, disk, bench.nodes)
+    with pytest.raises(ClusterUnavailableError, match="confirm-records"):
+        bench.submit(key="night").result()
+    assert confirm(bench)
+    listen(bench), bench.restart_controller()
+    bench.submit(key="night").result()
+
+
+@pytest.mark.parametrize("trains_since", [False, True])
+def test_a_program_does_not_start_again_on_records_that_lack_one_of_its_calls(trains_since):
+    program = (bench := Bench()).submitted()
+    disk = snapshot(bench)
+    program.call(NoteCall(program.caller, 7, b"a value"))
+    listen(bench)
+    roll_back(bench, disk, bench.nodes)
+    program.reconnect().result()
+    if trains_since:
+        program.open_run(1)
+    bench.send(messages.DriverEnded(program.caller, None), bench.nodes["n0"].peer).result()
+    bench.wait(5)
+    [job] = bench.status().jobs
+    assert job.node is None and "confirm-records" in job.waiting_for

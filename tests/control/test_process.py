@@ -42,3 +42,25 @@ def test_a_lone_controller_says_that_its_disk_is_stale(cluster, disk):
     loading = cluster.run("import drumline as dl; dl.connect(); dl.load_checkpoint('model')", check=False)
     assert loading.returncode != 0
     assert "disk is old or was emptied" in loading.stderr
+
+
+JUMPING_CLOCK = """
+import os, sys, time
+
+if "drumline.control" in sys.orig_argv:
+    true_time = time.time
+    time.time = lambda: true_time() + 7200 * os.path.exists({flag!r})
+"""
+
+
+def test_a_jump_of_the_leaders_clock_brings_no_timeout_nearer(make_cluster):
+    cluster = make_cluster(up=False)
+    hook = cluster.write(
+        JUMPING_CLOCK.format(flag=str(flag := cluster.work / "jumped")), "hook/sitecustomize.py"
+    )
+    cluster.env |= {"PYTHONPATH": str(hook.parent)}
+    cluster.up(nodes=2, slots=1)
+    program = f"import time; time.sleep(0.5); open({str(flag)!r}, 'w'); time.sleep(2)"
+    cluster.cli("submit", "--timeout=3600", cluster.write(program))
+    [job] = cluster.status()["jobs"]
+    assert job["ended_at"] - job["started_at"] > 7200

@@ -24,6 +24,7 @@ HANGING = """
 import os, runpy, sys, threading
 from pathlib import Path
 from drumline.node import main
+from drumline.node.programs import drivers
 
 def hanging(call):
     def wrapped(path, *more, **options):
@@ -34,7 +35,8 @@ def hanging(call):
     return wrapped
 
 os.stat, os.lstat, os.open, os.utime = map(hanging, (os.stat, os.lstat, os.open, os.utime))
-main.DRAIN_S, sys.argv = 1, sys.argv[-2:]
+Path.open = hanging(Path.open)
+main.DRAIN_S, drivers.BLOCKED_LOOKS, sys.argv = 1, 2, sys.argv[-2:]
 runpy.run_module("drumline.node", run_name="__main__")
 """
 PREFIX = sys.executable, "-c", HANGING
@@ -92,3 +94,11 @@ async def test_a_leader_does_not_wait_for_a_dead_nodes_folder(rig, monkeypatch):
     server._decide(Machine(), effects.TimePassed(0))
     assert not was_mended
     mended.set()
+
+
+@with_rig
+async def test_a_program_that_cannot_print_for_its_hung_log_starts_again(rig):
+    node = await rig.node().start(prefix=PREFIX)
+    source = f"open({str(node.dir / 'logs.hangs')!r}, 'w')\nwhile True: print('x' * 1000)"
+    await node.assign(drivers=[await order_for(node, source)])
+    await node.hears(DriverEnded(CALLER, None))

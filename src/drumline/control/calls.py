@@ -1,6 +1,6 @@
 """The notes that submitted programs keep of their calls, for as long as their jobs can go on."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from drumline.control.jobs import Jobs
 from drumline.control.outbox import Outbox
@@ -12,12 +12,14 @@ from drumline.protocol.call_messages import LISTED_BYTES, ListCalls, LoggedCall,
 class CallNotes:
     def __init__(self, outbox: Outbox, jobs: Jobs, runs: Runs, records: list[CallRecord]) -> None:
         self._outbox, self._jobs, self._runs = outbox, jobs, runs
+        self.on_note: Callable[[], None] = lambda: None
         self._by_job: dict[str, dict[int, CallRecord]] = {}
         for record in records:
             self._by_job.setdefault(record.job, {})[record.index] = record
 
     def note(self, request: NoteCall) -> None:
         self._keep(self._jobs.current(request.caller).record.id, request.index, request.note)
+        self.on_note()
 
     def _keep(self, job: str, index: int, note: bytes) -> None:
         record = CallRecord(f"{job}-{index}", job, index, note)

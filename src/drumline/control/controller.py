@@ -137,6 +137,8 @@ class Controller:
             case effects.Answered(peer, Assign()):
                 if (member := self._membership.by_peer.get(peer)) and member.is_ready:
                     self._allocator.table.machines[member.info.id].asked_at = None
+            case effects.ClockSet(forward_s):
+                self._state.jobs.shift_deadlines(forward_s)
             case effects.Disconnected(peer):
                 self._disconnect(peer)
             case effects.TimePassed(elapsed_s):

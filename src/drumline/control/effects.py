@@ -40,7 +40,13 @@ class TimePassed(Struct):
     elapsed_s: float
 
 
-Input = Received | Answered | Disconnected | Written | TimePassed
+class ClockSet(Struct):
+    """The wall clock has jumped."""
+
+    forward_s: float
+
+
+Input = Received | Answered | Disconnected | Written | TimePassed | ClockSet
 
 
 class Reply(Struct):

@@ -47,6 +47,7 @@ class ClusterRecord(Record):
     term_ids: dict[int, str] = {}  # Of the newest terms.
     longest_lease_s: int = 0  # That a node's warden may hold, if that is longer than usual.
     has_silent_lease: bool = False  # A node that was given up for its silence may still hold one.
+    deeds: int = 0  # See `Membership.note_deed`.
 
 
 class NodeRecord(Record):

@@ -18,6 +18,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec.structs import replace
 
+from drumline import linux
 from drumline.control import effects
 from drumline.control.config import ControllerConfig
 from drumline.control.controller import TICK_S, Controller
@@ -47,6 +48,7 @@ log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
 ENDING_S = 0.5
+CLOCK_JUMP_S = 1.0
 
 _MESSAGE_MODULES = (
     backup_messages,
@@ -143,7 +145,11 @@ class ControllerServer:
 
     async def _tick(self, machine: Controller) -> None:
         last, logged = time.monotonic(), None
+        booted_at = time.time() - linux.boot_s()
         while not machine.is_spent:
+            if abs(jump_s := time.time() - linux.boot_s() - booted_at) > CLOCK_JUMP_S:
+                self._feed(effects.ClockSet(jump_s))
+                booted_at += jump_s
             now = time.monotonic()
             self._feed(effects.TimePassed(0 if self._records.is_in_doubt() else now - last))
             last = now

@@ -127,6 +127,7 @@ def catch_up(report: Register, state: ClusterState) -> None:
     if report.highest_term > state.term or _is_other_term(report, state):
         state.skip_term(report.highest_term)
     state.outbox.skip_to(_highest_revision(report))
+    cluster.deeds = max(cluster.deeds, report.witness.deeds if report.witness else 0)
     cluster.runs = max([cluster.runs, *map(number_of, _runs_of(report))])
     reason = "the controller's records have lost a part of its history"
     for caller in [*report.drivers, *(lease.caller for lease in report.leases)]:
@@ -161,6 +162,8 @@ def _signs_of_lost_history(report: Register, state: ClusterState) -> Iterator[st
     witness, is_late = report.witness, _highest_revision(report) > _latest_known(report, state)
     if is_late or (witness and witness.revision > _last_told(witness.node, state)):
         yield "it has been in the cluster at a time of which there is no record"
+    if witness and witness.deeds > cluster.deeds:
+        yield "it has heard of a job's call or end of which there is no record"
     if witness and witness.epoch > cluster.epoch:
         yield "it has heard of a later confirmation"
 

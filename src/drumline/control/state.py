@@ -54,6 +54,7 @@ class ClusterState:
         self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
         copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
+        self.calls.on_note = nodes.note_deed
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
         jobs.on_retry = self._prepare_retry
@@ -88,6 +89,8 @@ class ClusterState:
                 self.keys.keep(job)
                 self.calls.forget(job.id)
             self.archive.store_stages(job.id)
+            if job.program:
+                self.membership.note_deed()
 
     def _forget_job(self, job: schema.JobRecord) -> None:
         if not job.may_go_on or self.calls.indices(job.id):  # Else it had done nothing that is kept.

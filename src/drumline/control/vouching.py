@@ -19,7 +19,7 @@ _OF_OWN_JOB = messages.Commit, messages.FinishUnchanged, ListCalls, NoteCall, Re
 class Vouching:
     def __init__(self, state: ClusterState) -> None:
         self._jobs, self._runs = state.jobs, state.runs
-        self._copies = state.copies
+        self._copies, self._cluster = state.copies, state.cluster
         self._inherited_jobs, self._inherited_runs = state.cluster.jobs, state.cluster.runs
         running = (job.record for job in state.jobs.running.values())
         self._inherited_attempts = {each.caller for each in running if each.node or not each.program}
@@ -35,7 +35,10 @@ class Vouching:
         if not (job := self._jobs.all.get(id)):
             return False
         is_new = number_of(id) > self._inherited_jobs
-        return is_new or job.record.caller in self._witnesses or any(map(self._is_new, self._runs.of_job(id)))
+        if is_new or job.record.caller in self._witnesses:
+            return True
+        may_lack_calls = bool(self._cluster.doubt and job.record.program)
+        return not may_lack_calls and any(map(self._is_new, self._runs.of_job(id)))
 
     def knows_run(self, gang: GangRun | None) -> bool:
         """Whether the records have its newest checkpoint."""

@@ -97,6 +97,7 @@ class NodeFolder:
         """Note the newest commit that a heartbeat told of. Returns whether a write of it is due."""
         before = self.allegiance.witness or Witness(node, 0)
         witness = Witness(node, max(heard.saved_revision, before.revision), max(heard.epoch, before.epoch))
+        witness = replace(witness, deeds=max(heard.deeds, before.deeds))
         self.allegiance = replace(self.allegiance, witness=witness)
         if is_due := witness != self._written.witness and time.monotonic() >= self._next_witness_write:
             gap_s = WITNESS_WRITE_GAP_S + WITNESS_WRITE_GAP_RESTS * heard.rest_s

@@ -51,6 +51,7 @@ class Witness(Struct, frozen=True):
     node: str  # Its id at the time.
     revision: int  # Of the records, at the newest commit.
     epoch: int = 0  # Of the records. It rises when an operator confirms them.
+    deeds: int = 0  # How many the records had. See `Membership.note_deed`.
 
 
 class Processor(Struct, frozen=True):
@@ -117,6 +118,7 @@ class Heard(Struct, array_like=True):
     epoch: int = 0  # For the `Witness` too.
     ward_lease_s: float = MIN_WARD_LEASE_S
     has_other_hosts: bool = False  # Or containers. Then the node's may stand still while others go on.
+    deeds: int = 0  # For the `Witness`.
 
 
 class Heartbeat(Request[Heard], id=102):

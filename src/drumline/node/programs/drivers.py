@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import select
 import shutil
 import signal
 import socket
@@ -41,6 +42,7 @@ LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
 WRITE_AGAIN_S = 1.0
 HUNG_DISK_S, LONGEST_UNPACKING_S = 10.0, 120.0
+LOOK_S, BLOCKED_LOOKS = 1.0, 30
 _STARTER = "drumline.runtime.reruns.start"
 _OUTSIDE_SIGNALS = (signal.SIGKILL, signal.SIGTERM, signal.SIGHUP)
 
@@ -65,6 +67,18 @@ async def _is_there(folder: str) -> bool:
         return await asyncio.wait_for(disk.look_apart(_may_enter, folder), HUNG_DISK_S)
     except TimeoutError:
         raise OSError(f"its working folder {folder} does not answer") from None
+
+
+async def _is_blocked_for_good(process: Process, output: int, recorder: program_log.Recorder) -> bool:
+    """Whether its output's pipe stays full while nothing is recorded. False once it has ended."""
+    (room := select.poll()).register(output, select.POLLOUT)
+    looks, before = 0, recorder.unwritten
+    while not (await asyncio.wait([process.ended], timeout=LOOK_S))[0]:
+        looks = looks + 1 if recorder.unwritten is before and not room.poll(0) else 0
+        if looks >= BLOCKED_LOOKS:
+            return True
+        before = recorder.unwritten
+    return False
 
 
 def _hold_descendants(links: list[socket.socket]) -> None:
@@ -207,8 +221,11 @@ class Drivers:
             self._wards.guard(driver.process, *link[:1])
             handed.close()
             self.running[caller.job] += 1
+            if is_blocked := await _is_blocked_for_good(driver.process, theirs, recorder):
+                log.error("ending the program of job %s, since the disk of its log hangs", caller.job)
+                driver.process.kill()
             code = _reported_code(await driver.process.ended)
-            if not await self._keep_saved_files(caller, unpacked, theirs) and code == 0:
+            if not is_blocked and not await self._keep_saved_files(caller, unpacked, theirs) and code == 0:
                 code = 1
             self.running -= Counter([caller.job])
             self.on_done()

@@ -13,6 +13,7 @@ from drumline.control.records.etcd.client import EtcdClient, EtcdError, KeyValue
 from drumline.control.records.etcd.peer_status import ANSWER_TIMEOUT_S, INTERVAL_S, Contact
 from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.rejoin import (
+    LONGEST_ABSENCE_S,
     Action,
     Bootstrap,
     History,
@@ -23,13 +24,14 @@ from drumline.control.records.etcd.rejoin import (
     StayDown,
     can_follow,
     choose_action,
+    must_stand_aside,
     name_start,
 )
 from drumline.control.records.etcd.term import HEAD_KEY, Head, check_not_behind, check_records
 from drumline.control.records.etcd.wal import read_log_end
 from drumline.control.records.interface import ControllerPeer, RecordsError
 from drumline.rpc.certificates import Credentials
-from drumline.rpc.retry import every
+from drumline.rpc.retry import attempts_async, every
 
 log = logging.getLogger(__name__)
 
@@ -67,6 +69,13 @@ class EtcdMember:
         self._process = EtcdProcess(me, dir, host, credentials)
         self._failed_starts = 0
         self._has_failed_to_return = False
+        self._unwanted: tuple[str | None, float] = None, 0  # Until when.
+
+    @property
+    def unwanted(self) -> str | None:
+        """Who must stay down until this one votes, or until the longest log counts as absent."""
+        id, until = self._unwanted
+        return id if not self.votes and time.monotonic() < until else None
 
     async def keep_running(self, contacts: Mapping[str, Contact], is_calm: Callable[[], bool]) -> None:
         try:
@@ -172,6 +181,7 @@ class EtcdMember:
                 members = [self._peers[id] for id in seats]
                 self._process.drop_files()
             case Resume():
+                await self._clear_the_vote(contacts)
                 log.info("no quorum is running, so starting from this disk")
         if isinstance(action, Resume | StartEmpty):
             mine, others = self.standing or Standing(), current_standings(contacts).values()
@@ -179,6 +189,14 @@ class EtcdMember:
         self._is_damaged = False  # Until it has been checked again.
         self._process.start(members, founding=action == Bootstrap())
         return keeps_seat
+
+    async def _clear_the_vote(self, contacts: Mapping[str, Contact]) -> None:
+        if id := must_stand_aside(self.standing or Standing(), current_standings(contacts)):
+            log.warning("the others cannot elect a leader, so %s must stand aside for the longer log", id)
+            self._unwanted = id, time.monotonic() + 2 * LONGEST_ABSENCE_S
+            async for _ in attempts_async(LONGEST_ABSENCE_S, INTERVAL_S):
+                if (standing := current_standings(contacts).get(id)) and not standing.running:
+                    return
 
     async def _may_keep_seat(self, sponsor: str, contacts: Mapping[str, Contact]) -> bool:
         """Then there is no moment at which the loss of another would leave no quorum."""

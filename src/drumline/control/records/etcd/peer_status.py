@@ -29,6 +29,7 @@ class PeerReport(Struct, frozen=True):
     announcements: dict[str, bytes]
     restarts: frozenset[str]
     is_sound: bool  # Its member votes, and its disk answers promptly.
+    unwanted: str | None = None  # The controller whose member must stand aside.
 
 
 class GetReport(Request[PeerReport], id=2929193878):  # As every release has it.

@@ -106,7 +106,8 @@ class EtcdRecords(Records):
         async for _ in every(INTERVAL_S):
             sound = sum(report.is_sound for report in self._reports().values())
             is_aside = self._disk.hangs and sound == len(self._peer_status.contacts)
-            self._member.set_aside(is_aside)
+            is_unwanted = any(report.unwanted == self._me.id for report in self._reports().values())
+            self._member.set_aside(is_aside or (is_unwanted and not self._member.head))
             if is_aside and not was_aside:
                 self._end_term()
                 # Last, since the log may be on that disk.
@@ -124,7 +125,10 @@ class EtcdRecords(Records):
         is_sound = member.votes and self._disk.is_prompt
         is_stuck = self._disk.silent_s >= LONGEST_ABSENCE_S
         standing = member.standing and replace(member.standing, is_stuck=is_stuck)
-        return PeerReport(standing, term, member.leads_raft, announcements, self._restarts(), is_sound)
+        restarts = self._restarts()
+        return PeerReport(
+            standing, term, member.leads_raft, announcements, restarts, is_sound, member.unwanted
+        )
 
     def _restarts(self) -> frozenset[str]:
         self._member.restarts.update(*(report.restarts for report in self._reports().values()))

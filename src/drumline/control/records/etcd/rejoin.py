@@ -146,3 +146,11 @@ def choose_action(
     if has_seat:
         return Resume()
     return StayDown(f"waiting for {' and '.join(absent)}") if absent else StartEmpty(ranked[0], voters[me])
+
+
+def must_stand_aside(mine: Standing, others: Mapping[str, Standing]) -> str | None:
+    """Before a `Resume` beside two that run: the one with which this member could outvote a longer log."""
+    running = sorted((id for id in others if others[id].running), key=lambda id: others[id].rank)
+    if len(running) == 2 and others[running[1]].rank > max(mine.rank, others[running[0]].rank):
+        return running[0]
+    return None
