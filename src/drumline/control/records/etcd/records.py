@@ -23,6 +23,7 @@ from drumline.rpc.sockets import LOOPBACK, split_address
 log = logging.getLogger(__name__)
 
 VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
+STUCK_WRITE_S, REST_S = 8.0, 5.0  # The member then stays down for long enough that the others elect.
 
 
 class EtcdRecords(Records):
@@ -40,7 +41,7 @@ class EtcdRecords(Records):
         self._keeper = self._tasks.spawn(keeping, is_awaited=True)
         self._tasks.spawn(self._member.keep_checking(self._peer_status.contacts))
         self._tasks.spawn(self._disk.run())
-        self._tasks.spawn(self._give_way_while_disk_hangs())
+        self._tasks.spawn(self._give_way_while_unfit())
 
     async def campaign(self) -> EtcdTerm:
         self._end_term()
@@ -100,19 +101,38 @@ class EtcdRecords(Records):
             if unconfirmed_s > QUORUM_TIMEOUT_S or (seen and term.is_superseded_by(seen)):
                 term.lost.set()
 
-    async def _give_way_while_disk_hangs(self) -> None:
-        """Only if the other two can go on without this one: a slow quorum is better than none."""
-        was_aside = False
+    async def _give_way_while_unfit(self) -> None:
+        """For a hung disk, only if the other two can go on: a slow quorum is better than none."""
+        was_aside, unwritten, stuck_s, rest_s = False, None, 0.0, 0.0
         async for _ in every(INTERVAL_S):
-            sound = sum(report.is_sound for report in self._reports().values())
-            is_aside = self._disk.hangs and sound == len(self._peer_status.contacts)
-            is_unwanted = any(report.unwanted == self._me.id for report in self._reports().values())
-            self._member.set_aside(is_aside or (is_unwanted and not self._member.head))
+            reports = self._reports().values()
+            if self._term and self._term.lost.is_set() and any(each.term for each in reports):
+                self._term = None  # Its last write says nothing about the links any more.
+            before, unwritten = unwritten, self._unexplained_write()
+            stuck_s = stuck_s + INTERVAL_S if unwritten and unwritten == before else 0
+            rest_s = REST_S if stuck_s > STUCK_WRITE_S else rest_s - INTERVAL_S
+            hangs = self._disk.hangs and sum(each.is_sound for each in reports) == len(
+                self._peer_status.contacts
+            )
+            is_aside = hangs or rest_s > 0
+            is_unwanted = not self._member.head and any(each.unwanted == self._me.id for each in reports)
+            self._member.set_aside(is_aside or is_unwanted)
             if is_aside and not was_aside:
                 self._end_term()
+                self._term = None
                 # Last, since the log may be on that disk.
-                log.warning("the disk hangs, so the other controllers go on without this one")
+                why = "the disk hangs" if hangs else "its writes do not get through"
+                log.warning("%s, so the other controllers go on without this one", why)
             was_aside = is_aside
+
+    def _unexplained_write(self) -> int | None:
+        """One that no disk and no other leader holds up, but perhaps a link that loses large packets."""
+        reports = self._reports().values()
+        running = [each for each in reports if each.standing and each.standing.running]
+        is_well = self._disk.is_prompt and running and all(each.is_sound for each in running)
+        if is_well and isinstance(self._term, EtcdTerm) and not any(each.term for each in reports):
+            return self._term.unwritten
+        return None
 
     def _reports(self) -> dict[str, PeerReport]:
         return {id: contact.report for id, contact in self._peer_status.contacts.items() if contact.report}

@@ -115,6 +115,7 @@ class EtcdTerm:
         self.number, self.revision, self.restarts = head.term, head.revision, restarts
         self._changed_at = revision  # By this member's count.
         self.lost = asyncio.Event()
+        self.unwritten: int | None = None  # The revision of a write that is under way, or has failed.
         self._client, self._head, self._on_damage = client, head, on_damage
         self._digests: Digests | None = None
         self._turn = asyncio.Lock()
@@ -164,8 +165,9 @@ class EtcdTerm:
                 now = await self._client.change_if(HEAD_KEY, self._head.encode(), changes)
                 return now.revision if now.value == changes[HEAD_KEY] else None
 
+            self.unwritten = head.revision
             self._changed_at = await self._until_answered(attempt)
-            self._head, self.revision = head, head.revision
+            self._head, self.revision, self.unwritten = head, head.revision, None
             return self.revision
 
     async def _until_answered(self, attempt: Callable[[], Awaitable[T | None]]) -> T:
