@@ -89,3 +89,12 @@ def test_the_cap_is_lifted_only_when_it_has_stopped_all_work_for_a_minute(has_pr
         for node in NODES[:25]:
             health.shun(Trouble(node, "", True), NODES, now)
     assert len(health.avoided) == count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="for a minute, a split looks like load")
+def test_one_side_of_a_split_network_is_shunned_within_half_a_minute():
+    health = NodeHealth()
+    for now in range(31):
+        for node in NODES[:25]:
+            health.shun(Trouble(node, "", True), NODES, now)
+    assert len(health.avoided) == 25

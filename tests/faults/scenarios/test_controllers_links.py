@@ -1,5 +1,6 @@
 """Links between three controllers fail, while two of them could still go on."""
 
+from tests.faults.hosts import CLIENT
 from tests.support.waiting import wait_for
 
 CONTROLLERS = "c0", "c1", "c2"
@@ -10,6 +11,15 @@ def test_another_leads_if_the_leaders_large_packets_are_lost(make_hosts):
     leader = hosts.leader()
     for other in set(CONTROLLERS) - {leader}:
         hosts.cut(leader, other, "large")
+    hosts.cli("submit", hosts.write("pass"), "--", "x" * 5000, timeout=120)
+    assert hosts.leader() != leader
+
+
+def test_another_leads_if_no_large_request_reaches_the_leader(make_hosts):
+    hosts = make_hosts(controllers=3)
+    leader = hosts.leader()
+    for other in {*hosts.machines, CLIENT} - {leader}:
+        hosts.cut(other, leader, "large")
     hosts.cli("submit", hosts.write("pass"), "--", "x" * 5000, timeout=120)
     assert hosts.leader() != leader
 

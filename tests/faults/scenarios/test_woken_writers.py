@@ -228,6 +228,14 @@ def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make
     assert not (cluster.work / "saved").exists()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off node ends only its programs")
+def test_a_task_whose_node_is_cut_off_has_ended_before_its_successor_runs(make_hosts):
+    _, node = start(cluster := make_hosts(), "task")
+    cluster.cut_off(node)
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
+
+
 @pytest.mark.parametrize("who", ["task", "actor"])
 def test_a_task_or_actor_on_the_only_host_has_ended_before_its_successor_runs(cluster, who):
     job, node = start(cluster, who)

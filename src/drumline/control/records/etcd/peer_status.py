@@ -10,16 +10,20 @@ from msgspec import Struct
 
 from drumline.control.records.etcd.rejoin import Standing
 from drumline.control.records.interface import ControllerPeer, RecordsError
+from drumline.errors import Error
+from drumline.protocol.node_messages import Echo
 from drumline.rpc.auth import Gate
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes, Server, adopt, connect
 from drumline.rpc.frames import ConnectionLostError, Request
-from drumline.rpc.retry import attempts_async
+from drumline.rpc.pool import ConnectionPool
+from drumline.rpc.retry import attempts_async, every
 from drumline.rpc.sockets import split_address
 
 INTERVAL_S = 0.1
 ANSWER_TIMEOUT_S = 0.5
 SILENCE_LIMIT_S = 2.5
+LARGE_BYTES, LARGE_INTERVAL_S = 2**14, 1.0  # More than a jumbo frame.
 
 
 class PeerReport(Struct, frozen=True):
@@ -41,6 +45,7 @@ class Contact:
     report: PeerReport | None = None  # The last one, until its sender is gone.
     silent_s: float = 0  # Counted in rounds, so that a pause of this process is not taken for the peer's.
     problem: str = ""
+    large_losses: int = 0  # Large messages in a row that were lost while small ones passed.
 
 
 class PeerStatus:
@@ -54,9 +59,10 @@ class PeerStatus:
         key: bytes,
         report: Callable[[], PeerReport],
     ) -> None:
-        self._key = key
+        self._key, self._pool = key, ConnectionPool(key)
         self._routes = Routes()
         self._routes.add(GetReport, lambda _connection, _request: report())
+        self._routes.add(Echo, lambda _, echo: echo.padding)
         self._callers: set[Connection] = set()
         port = split_address(me.status_address)[1]
         try:
@@ -68,10 +74,12 @@ class PeerStatus:
         self._tasks = BackgroundTasks()
         for peer in others:
             self._tasks.spawn(self._keep_asking(peer))
+            self._tasks.spawn(self._keep_trying_large(peer))
 
     def close(self) -> None:
         self._server.close()
         self._tasks.cancel()
+        self._pool.close()
         for connection in self._callers:
             connection.abort()
 
@@ -90,6 +98,17 @@ class PeerStatus:
                     silence_at_start = min(silence_at_start, contact.silent_s)
                     contact.silent_s += INTERVAL_S
             contact.report = None
+
+    async def _keep_trying_large(self, peer: ControllerPeer) -> None:
+        """On a connection of its own, which a lost packet would hold up."""
+        contact = self.contacts[peer.id]
+        async for _ in every(LARGE_INTERVAL_S):
+            try:
+                await self._pool.ask(peer.status_address, Echo(bytes(LARGE_BYTES)), SILENCE_LIMIT_S)
+                contact.large_losses = 0
+            except Error as error:
+                is_lost = isinstance(error, ConnectionLostError) and contact.silent_s < ANSWER_TIMEOUT_S
+                contact.large_losses = contact.large_losses + 1 if is_lost else 0
 
     async def _ask_until_failure(self, peer: ControllerPeer, contact: Contact) -> None:
         connection = None

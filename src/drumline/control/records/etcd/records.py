@@ -23,6 +23,7 @@ from drumline.rpc.sockets import LOOPBACK, split_address
 log = logging.getLogger(__name__)
 
 VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
+LARGE_LOSSES = 3
 STUCK_WRITE_S, REST_S = 8.0, 5.0  # The member then stays down for long enough that the others elect.
 
 
@@ -110,7 +111,11 @@ class EtcdRecords(Records):
                 self._term = None  # Its last write says nothing about the links any more.
             before, unwritten = unwritten, self._unexplained_write()
             stuck_s = stuck_s + INTERVAL_S if unwritten and unwritten == before else 0
-            rest_s = REST_S if stuck_s > STUCK_WRITE_S else rest_s - INTERVAL_S
+            rest_s = (
+                REST_S
+                if stuck_s > STUCK_WRITE_S or self._leads_without_large_packets()
+                else rest_s - INTERVAL_S
+            )
             hangs = self._disk.hangs and sum(each.is_sound for each in reports) == len(
                 self._peer_status.contacts
             )
@@ -121,9 +126,16 @@ class EtcdRecords(Records):
                 self._end_term()
                 self._term = None
                 # Last, since the log may be on that disk.
-                why = "the disk hangs" if hangs else "its writes do not get through"
+                why = "the disk hangs" if hangs else "its messages do not get through"
                 log.warning("%s, so the other controllers go on without this one", why)
             was_aside = is_aside
+
+    def _leads_without_large_packets(self) -> bool:
+        """Then programs' requests may be lost too, so that it never comes to a write."""
+        return bool(self._term and not self._term.lost.is_set()) and all(
+            each.large_losses >= LARGE_LOSSES and each.report and each.report.is_sound
+            for each in self._peer_status.contacts.values()
+        )
 
     def _unexplained_write(self) -> int | None:
         """One that no disk and no other leader holds up, but perhaps a link that loses large packets."""

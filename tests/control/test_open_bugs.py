@@ -1,0 +1,28 @@
+"""Known bugs of the control plane."""
+
+import pytest
+
+from drumline.protocol.status_messages import Progress, ReportProgress, StageProgress
+from tests.control.harness import Bench
+from tests.control.test_failover import dead
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short stall looks like a lost machine")
+def test_a_node_on_another_host_outlives_a_stall_of_three_seconds():
+    bench = Bench(hosts=4)
+    bench.nodes["n1"].is_silent = True
+    bench.wait(3)
+    assert dead(bench) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares progress with losses")
+def test_a_job_that_fast_churn_has_stopped_says_so():
+    bench = Bench()
+    program, stages = bench.program(), [StageProgress("map", 4, running=1)]
+    for second in range(600):
+        if second % 5 == 0:
+            bench.kill(id := f"n{second % 4}"), bench.register(id)
+        program.call(ReportProgress(program.caller, Progress(stages=stages, gangs=[], waiting_for=None)))
+        bench.wait(1)
+    [job] = bench.status().jobs
+    assert job.waiting_for or job.error
