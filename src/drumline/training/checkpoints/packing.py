@@ -42,6 +42,23 @@ class _Pickler(ModulePickler):
         return [obj for _, obj in sorted(each for each in noted if type(each[1]) in kinds)] if kinds else []
 
 
+class _ValuePickler(_Pickler):
+    """For digests alone. It leaves no tensor to PyTorch, whose pickles hold addresses."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        if torch := sys.modules.get("torch"):
+            if issubclass(type(obj), torch.UntypedStorage | torch.TypedStorage):
+                raw = torch.empty(0, dtype=torch.uint8).set_(getattr(obj, "_untyped_storage", obj).cpu())
+                return tuple, ((str(getattr(obj, "dtype", "")), bytes_of(raw)),)
+            if type(obj) is torch.Tensor and obj.layout is torch.strided and not obj.is_nested:
+                once = obj[tuple(slice(None if stride else 1) for stride in obj.stride())]
+                if once.shape != obj.shape:  # An expanded one may be far larger than its memory.
+                    return tuple, ((tuple(obj.shape), once),)
+                if _is_plain(plain := obj.resolve_conj().resolve_neg().contiguous(), torch):
+                    obj = plain
+        return super().reducer_override(obj)
+
+
 def _is_alive(proxy: Any) -> bool:
     try:
         return bool(proxy.__class__)
@@ -89,7 +106,12 @@ def _may_hold_sets(obj: object) -> bool:
     return bool(containers)
 
 
-def pack(obj: object, what: str, blobs: dict[str, memoryview]) -> Packed:
+def digests_by_value(obj: object) -> tuple[str, ...]:
+    """Equal in two processes for equal objects. Raises `TypeError` if it cannot be pickled."""
+    return tuple(pack(obj, "an object", {}, _ValuePickler).digests())
+
+
+def pack(obj: object, what: str, blobs: dict[str, memoryview], cls: type[_Pickler] = _Pickler) -> Packed:
     """Add the object's blobs to `blobs`. They may be views of the object, so use them at once."""
     buffers: list[memoryview] = []
 
@@ -107,7 +129,7 @@ def pack(obj: object, what: str, blobs: dict[str, memoryview]) -> Packed:
 
     stream = io.BytesIO()
     try:
-        (pickler := _Pickler(stream, protocol=5, buffer_callback=stays_in_band)).dump(obj)
+        (pickler := cls(stream, protocol=5, buffer_callback=stays_in_band)).dump(obj)
         if _may_hold_sets(obj) and (orders := set_layouts.orders_of(pickler.sets())):
             pickler.dump(orders)  # It shares the memo, so it refers to the first pickle's sets.
     except Exception as error:

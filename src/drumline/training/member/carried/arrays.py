@@ -9,7 +9,8 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from drumline.training.checkpoints.packing import pack
+from drumline.training.checkpoints.packing import digests_by_value
+from drumline.training.member.carried import mappings
 from drumline.training.member.carried.kinds import PLAIN, are_plain, contents, kind_of, users_hooks
 from drumline.training.member.carried.walk import Path as Path
 
@@ -47,7 +48,14 @@ def copy_of(array: Any) -> Any:
 
 
 def digest_of(array: Any) -> Hashable:
-    return tuple(pack(data_of(array), "an array", {}).digests())
+    return digests_by_value(data_of(array))
+
+
+def has_values_of(array: Any, other: Any) -> bool:
+    """Bit for bit, however they lie in memory."""
+    if not (isinstance(array, np.ndarray) and isinstance(other, np.ndarray)):
+        return digest_of(array) == digest_of(other)
+    return (array.shape, array.dtype) == (other.shape, other.dtype) and array.tobytes() == other.tobytes()
 
 
 def unchanged_elements(array: Any, before: Any) -> bytes:
@@ -66,6 +74,11 @@ def mask_of(bits: bytes, shape: tuple[int, ...]) -> np.ndarray:
 def is_read_only(array: Any) -> bool:
     """One that owns its memory may be made writeable for a moment in each step."""
     return isinstance(array, np.ndarray) and not (array.flags.writeable or array.flags.owndata)
+
+
+def is_outside(array: Any) -> bool:
+    """Say whether no restore may write to it."""
+    return is_read_only(array) or mappings.file_of(array) is not None
 
 
 @contextlib.contextmanager
@@ -88,10 +101,12 @@ def takes_copy(array: Any, data: Any) -> bool:
 
 
 def fill(array: Any, data: Any) -> bool:
-    """Overwrite the array in place. Returns False if the data does not fit."""
+    """Overwrite the array in place. Returns False if the data does not fit, or a file has other data."""
     if isinstance(array, np.ndarray) != isinstance(data, np.ndarray):
         return False
     fits = (array.shape, array.dtype) == (data.shape, data.dtype)
+    if mappings.file_of(array):
+        return has_values_of(array, data)
     if isinstance(array, np.ndarray):
         if fits and not is_read_only(array):
             with writing(array):

@@ -18,7 +18,7 @@ import polars as pl
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.runtime.variables.gaps import Gap
-from drumline.training.checkpoints.packing import pack
+from drumline.training.checkpoints.packing import digests_by_value
 from drumline.training.checkpoints.set_layouts import Layout, layout_of
 from drumline.training.member.carried import arrays, buffers, caches, instances, random_states
 from drumline.training.member.carried.bytecode import imported_names
@@ -145,7 +145,7 @@ class Baseline:
         node.shape = array.shape if isinstance(array, np.ndarray) else None
         node.requires_grad = getattr(array, "requires_grad", False)
         node.hooks, node.storage = arrays.hooks_of(array), arrays.storage_of(array)[0]
-        if not (arrays.memory_of(array) in saved_anyway or arrays.is_read_only(array)):
+        if not (arrays.memory_of(array) in saved_anyway or arrays.is_outside(array)):
             node.digest = arrays.digest_of(array)
             if arrays.is_dense(array) and array.nbytes <= min(COPIED_ARRAY_BYTES, self._bytes_left):
                 node.copy = arrays.copy_of(array)
@@ -189,7 +189,7 @@ def pickle_digest(obj: object) -> tuple[str, ...] | None:
         return None
     try:
         with warnings.catch_warnings(action="ignore"):
-            return tuple(pack(obj, "an object", {}).digests())
+            return digests_by_value(obj)
     except TypeError:
         return None
 

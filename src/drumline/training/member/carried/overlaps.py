@@ -74,13 +74,15 @@ def place(data: Any, placement: Placement, find: Callable[[Any], Any], blocks: d
     memory = np.asarray(SimpleNamespace(__array_interface__=described, owner=owner))
     if isinstance(data, np.ndarray):
         view: Any = np.ndarray(data.shape, data.dtype, memory, offset, strides)
-        view[...] = data
+        if not arrays.is_outside(owner):
+            view[...] = data
         return view
     step, torch = data.element_size(), sys.modules["torch"]
     flat = torch.frombuffer(memory, dtype=data.dtype, offset=offset, count=(len(memory) - offset) // step)
     view = flat.as_strided(data.shape, [stride // step for stride in strides])
     once = tuple(slice(None if stride else 1) for stride in strides)  # PyTorch writes to no element twice.
-    view[once] = data[once]
+    if not arrays.is_outside(owner):
+        view[once] = data[once]
     return view
 
 

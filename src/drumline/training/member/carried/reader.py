@@ -21,6 +21,7 @@ from drumline.training.member.carried import (
     caches,
     instances,
     logs,
+    mappings,
     overlaps,
     random_states,
 )
@@ -244,6 +245,8 @@ class ChangeReader(StoredUnpickler):
         data = self._array_at(place, None if has_moved else node.obj) if place else node.copy
         if has_moved:  # Another tensor may still lie in its first memory.
             node.obj.data = data
+        elif mappings.file_of(node.obj):  # It was saved by 0.6.0, or by the process that made the file.
+            pass
         elif data is not None and not arrays.fill(node.obj, data):
             name, problem = ".".join(map(str, node.path)), in_place.misfit(node.obj, data)
             raise ResumeError(f"{name} does not fit the checkpoint: {problem}")

@@ -30,6 +30,7 @@ from drumline.training.member.carried import (
     caches,
     instances,
     logs,
+    mappings,
     overlaps,
     random_states,
 )
@@ -195,7 +196,7 @@ class ChangeWriter(ModulePickler):
 
     def _changing_arrays(self) -> dict[arrays.Path, Any]:
         nodes = (node for key, node in self._nodes.items() if node.kind == "array" and key not in self._moved)
-        return {node.path: node.obj for node in nodes if not arrays.is_read_only(node.obj)}
+        return {node.path: node.obj for node in nodes if not arrays.is_outside(node.obj)}
 
     def _add_stream(self, name: str, changes: list[Change]) -> None:
         self._name = name
@@ -399,6 +400,8 @@ class ChangeWriter(ModulePickler):
         if autograd and autograd[1] == node.requires_grad and self._baseline.is_made_alike:
             autograd = *autograd, True  # Then the flag is set-up's.
         is_tracked = arrays.memory_of(array) in self._tracked_memory
+        if mappings.file_of(array):
+            return autograd and (None, autograd)
         if is_tracked or node.digest is None or arrays.digest_of(array) != node.digest:
             node.digest = None  # What has changed once is not worth hashing twice.
             unchanged = arrays.unchanged_elements(array, node.copy)
@@ -415,6 +418,8 @@ class ChangeWriter(ModulePickler):
         self._note_owner(array)
         owner = self._owners.get(arrays.storage_of(array)[0], array)
         if owner is array:
+            if not arrays.is_read_only(array) and mappings.writable_file_of(array):
+                self._obstruct(self._name, "an array that the loop has mapped from a file, which")
             place = self._data(array, self._name)
             self._made[place] = array
             return "array", len(self._seen), place, arrays.autograd_of(array)

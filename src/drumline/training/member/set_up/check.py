@@ -12,10 +12,11 @@ from drumline.errors import ResumeError
 from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.carried import arrays
+from drumline.training.member.carried import arrays, mappings
 from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.carried.walk import Path
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.files import mapped_files
 from drumline.training.member.set_up import edits, late_imports, own_values, record, sealed_record
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
@@ -138,7 +139,9 @@ class SetUpCheck:
         self._lost, self._taken, self._new_arrays, self._now = [], [], {}, Record([])
         if self._first and not self._is_replica:
             self._judge_restore(lost, [pair.name for pair in overruled])
-        self._first = {}
+        if self._saved and not self._is_replica:
+            self._tracker.mapped.after_restore(self._group, refilled, self._spec.repeats_first_step)
+        self._first, self._saved = {}, None
 
     def check_batch_size(self, size: int) -> None:
         """A number that was the batch size is covered by that name only if it still is."""
@@ -207,6 +210,8 @@ class SetUpCheck:
                 is_module = bool(late_imports.module_in(pair.path[-1]))
                 return not is_same_program or is_module or pair.path[0] in self._settings
             return is_same_program and self._first["python"] != sys.version_info[:2]
+        if (array := self._now.array_at(pair.now)) is not None and (file := mappings.writable_file_of(array)):
+            return not self._is_resumed or mapped_files.name_of(file) in self._tracker.mapped.written
         if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
             return False
         if self._summary(pair).startswith(record.HIDDEN) and not self._is_resumed:

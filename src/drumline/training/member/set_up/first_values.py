@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from drumline.pickled import StoredUnpickler
-from drumline.training.member.carried import arrays
+from drumline.training.member.carried import arrays, mappings
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, native_base, put_back
 from drumline.training.member.set_up.record import ENTRY, KEY, REQUIRES_GRAD, Node, Pair, Record, class_name
 
@@ -47,6 +47,8 @@ class FirstValues:
             return
         node, obj = self._first.nodes[pair.first], self._now.objects[pair.now]
         if node.kind == "array":
+            if mappings.writable_file_of(obj):  # A copy in its place would take the loop's writes.
+                raise _NotKeptError
             if not (isinstance(node.kept, bytes) and _fill(obj, _loaded(node))):
                 if not isinstance(node.kept, bytes) and (str(obj.dtype), tuple(obj.shape)) == node.kept:
                     raise _NotKeptError

@@ -5,6 +5,8 @@ that same object there. If it had put another in its place (`state["best"] = w.c
 takes the place instead: overwriting could damage whatever the first one is still used for.
 """
 
+import functools
+import operator
 import sys
 from collections import deque
 from collections.abc import Hashable, Mapping
@@ -13,8 +15,10 @@ from typing import Any
 
 import numpy as np
 
+from drumline.errors import ResumeError
 from drumline.training.checkpoints import set_layouts
-from drumline.training.member.carried import random_states
+from drumline.training.member.carried import mappings, random_states
+from drumline.training.member.carried.arrays import arrays_in, has_values_of
 from drumline.training.member.carried.kinds import PLAIN, are_plain, extras, is_dead_proxy, kind_of, put_back
 
 Anchors = dict[Hashable, tuple[object, "Anchors"]]  # By key: the object that was there, and its own.
@@ -63,9 +67,30 @@ def misfit(target: Any, saved: Any) -> str | None:
     return None
 
 
-def overwrite(target: Any, saved: Any, kept: Kept) -> None:
+def load_state(name: str, target: Any, saved: Any) -> None:
+    """It is given its own arrays where they lie in files, since an array is never copied onto itself."""
+    in_files = {path: each for path, each in arrays_in(target.state_dict()) if mappings.file_of(each)}
+    for path, array in list(arrays_in(saved)) if in_files else ():
+        if path in in_files:
+            _check_file(name, in_files[path], array)
+            if path and isinstance(holder := functools.reduce(operator.getitem, path[:-1], saved), dict):
+                holder[path[-1]] = in_files[path]
+    target.load_state_dict(saved)
+
+
+def _check_file(name: str, array: Any, saved: Any) -> None:
+    if not has_values_of(array, saved):
+        raise ResumeError(
+            f"tracked {name!r} is mapped from a file that does not hold the saved values, and a restore "
+            'writes to no file. Load it into memory, as np.load and mmap_mode="c" do. The checkpoint is kept'
+        )
+
+
+def overwrite(target: Any, saved: Any, kept: Kept, name: str = "state") -> None:
     if has_state_dict(target):
-        target.load_state_dict(saved.state_dict())
+        load_state(name, target, saved.state_dict())
+    elif is_array(target) and mappings.file_of(target):
+        _check_file(name, target, saved)
     elif isinstance(target, np.ndarray):
         if target.flags.writeable:
             target[...] = saved
@@ -76,16 +101,16 @@ def overwrite(target: Any, saved: Any, kept: Kept) -> None:
     elif isinstance(target, set):
         set_layouts.refill(target, list(saved), set_layouts.layout_of(saved))
     else:
-        _overwrite_container(target, saved, kept)
+        _overwrite_container(target, saved, kept, name)
         if found := extras(saved):  # The methods of a subclass may have changed them.
             put_back(target, "attributes", extras(target) | found)
 
 
-def _overwrite_container(target: Any, saved: Any, kept: Kept) -> None:
+def _overwrite_container(target: Any, saved: Any, kept: Kept, name: str) -> None:
     live, contents = children(target), dict(children(saved))
     for key, below in kept.items():
         if key in live and key in contents and not misfit(live[key], contents[key]):
-            overwrite(live[key], contents[key], below)
+            overwrite(live[key], contents[key], below, name)
             contents[key] = live[key]
     if isinstance(target, list | deque):
         put_back(target, "sequence", contents)

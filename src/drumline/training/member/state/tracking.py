@@ -17,6 +17,7 @@ from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.lent_arrays import LentArrays
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism.generators import generator_states, restore_generators
+from drumline.training.member.files.mapped_files import MappedFiles
 from drumline.training.member.files.own_files import OwnFiles
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
@@ -53,7 +54,7 @@ class Tracker:
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
-        self.files = OwnFiles()
+        self.files, self.mapped = OwnFiles(), MappedFiles()
         self.has_lost_steps = False  # Whether a lost process may have run past the checkpoint.
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
@@ -206,6 +207,8 @@ class Tracker:
         """Set-up is over, but what it made may still be changed."""
         self.files.end_set_up()
         carried = self._saved.carried if self._saved else None
+        if self._saved:
+            self.mapped.written.update(unpack(self._saved.generators, self._blobs).get("mapped files", ()))
         self.carrier.enter_epochs(source, carried.functions if carried else [])
 
     def arrive(self, point: Point, source: object) -> None:
@@ -222,6 +225,7 @@ class Tracker:
             for name, holders in self._holders.items():
                 self._add_to_baseline(name, holders.first)
         self.carrier.make_baseline()
+        self.mapped.find(self.carrier.baseline)
         if self._fills_at_track:
             self.carrier.mark_copies(_arrays_in(self.states()))
         elif not self.watch:
@@ -351,6 +355,7 @@ class Tracker:
         if not self._settings:
             return generator_states()
         files: dict[str, Any] = {"logs": self.files.saved_logs(), "files": self.files.digests()}
+        files["mapped files"] = self.mapped.saved()
         if not self.has_left_loop:  # Equal runs end with equal checkpoints.
             files |= self.files.times()
         return generator_states() | {"settings": self._settings.changes()} | files
@@ -444,11 +449,11 @@ class Tracker:
 
 def _load(name: str, obj: Any, saved: Any, kept: in_place.Kept) -> None:
     if in_place.has_state_dict(obj):
-        obj.load_state_dict(saved)
+        in_place.load_state(name, obj, saved)
     elif problem := in_place.misfit(obj, saved):
         raise ResumeError(f"tracked {name!r} does not fit the checkpoint: {problem}")
     else:
-        in_place.overwrite(obj, saved, kept)
+        in_place.overwrite(obj, saved, kept, name)
 
 
 def _arrays_in(states: dict[str, Any]) -> dict[Path, Any]:

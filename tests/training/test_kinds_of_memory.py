@@ -1,0 +1,191 @@
+"""Arrays of every layout and kind of memory go through a restart and a resume, and no file is written."""
+
+import mmap
+import os
+import warnings
+from multiprocessing.shared_memory import SharedMemory
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from drumline.training.member.carried.marks import summary_of
+from tests.training.programs import crash_once_saved
+
+pytestmark = pytest.mark.usefixtures("connected")
+NUMBERS = np.arange(12.0).reshape(3, 4)
+
+
+def train(fit, name, workers=1, **options):
+    rows = dl.range(80 * workers)
+    return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=4, max_restarts=2, **options)
+
+
+def tensor(array):
+    import torch
+
+    with warnings.catch_warnings(action="ignore"):  # It may be read-only.
+        return torch.from_numpy(array)
+
+
+def filled(array, path):
+    array[...] = np.load(path)
+    return array
+
+
+def in_named_memory(path):
+    block = SharedMemory(create=True, size=NUMBERS.nbytes)
+    os.__dict__.setdefault("_blocks", []).append(block)  # It unmaps its memory when it goes.
+    return filled(np.ndarray((3, 4), buffer=block.buf), path)
+
+
+OWN = {
+    "by columns": lambda path: np.asfortranarray(np.load(path)),
+    "with gaps": lambda path: np.repeat(np.load(path), 2, axis=1)[:, ::2],
+    "a private mapping": lambda path: np.load(path, mmap_mode="c"),
+    "shared memory": lambda path: filled(np.ndarray((3, 4), buffer=mmap.mmap(-1, 96)), path),
+    "named memory": in_named_memory,
+    "a file that set-up makes": lambda path: filled(
+        np.lib.format.open_memmap(f"{path}.new", "w+", float, (3, 4)), path
+    ),
+}
+FILES = {
+    "a read-only file": lambda path: np.load(path, mmap_mode="r"),
+    "a writable file": lambda path: np.load(path, mmap_mode="r+"),
+}
+in_both = pytest.mark.parametrize("convert", [np.asanyarray, tensor])
+
+
+@pytest.fixture
+def path(tmp_path):
+    np.save(tmp_path / "numbers.npy", NUMBERS)
+    return tmp_path / "numbers.npy"
+
+
+@in_both
+@pytest.mark.parametrize("kind", OWN | FILES)
+def test_a_constant_survives_a_restart_and_a_resume_and_its_edit_is_noticed(path, kind, convert):
+    name, load = f"constant {kind} {convert.__name__}", (OWN | FILES)[kind]
+
+    def fit(gang, epochs):
+        features, total = convert(load(path)), 0.0
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4, at=6)
+                total += float(features.sum())
+        return total
+
+    assert train(lambda gang: fit(gang, 1), name).values == [8 * 66]
+    assert train(lambda gang: fit(gang, 2), name, resume=True).values == [16 * 66]
+    np.save(path, NUMBERS + 1)
+    with pytest.raises(dl.ResumeError, match=r"changed=\['fit.features'\]"):
+        train(lambda gang: fit(gang, 3), name, resume=True)
+    assert (np.load(path) == NUMBERS + 1).all()
+
+
+def adding(load, name, is_tracked):
+    def fit(gang):
+        weights = load()
+        if is_tracked:
+            gang.track(weights=weights)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4, at=6)
+                weights += 1
+        return float(weights.sum())
+
+    return fit
+
+
+@in_both
+@pytest.mark.parametrize("kind", OWN)
+def test_the_processs_own_memory_is_restored(path, kind, convert):
+    name = f"own {kind} {convert.__name__}"
+    result = train(adding(lambda: convert(OWN[kind](path)), name, False), name)
+    assert (result.generations, result.values) == (2, [66 + 8 * 12])
+
+
+@in_both
+@pytest.mark.parametrize("is_tracked", [False, True])
+def test_weights_in_the_users_file_are_refused_and_left_alone(path, convert, is_tracked):
+    name = f"weights {is_tracked} {convert.__name__}"
+    with pytest.raises(dl.ResumeError, match=r"weights.* mapped"):
+        train(adding(lambda: convert(np.load(path, mmap_mode="r+")), name, is_tracked), name)
+    assert np.load(path)[0, 0] >= 6
+
+
+def test_a_tracked_module_may_have_a_read_only_part(path):
+    def fit(gang):
+        import torch
+
+        (model := torch.nn.Linear(1, 1)).register_buffer("table", tensor(np.load(path, mmap_mode="r")))
+        gang.track(model=model)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "module", 4)
+        return float(model.table.sum())
+
+    assert train(fit, "module").values == [66]
+
+
+def test_a_restart_keeps_what_another_writer_put_in_a_mapped_input(path):
+    def fit(gang):
+        prices, total = np.load(path, mmap_mode="r+"), 0.0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if (gang.generation, gang.step) == (0, 6):
+                    prices[2] = 7
+                crash_once_saved(gang, "input", 4, at=6)
+                total += prices[0, 1]
+        return total
+
+    assert train(fit, "input").values == [8]
+    assert (np.load(path)[2] == 7).all()
+
+
+def test_rows_that_ranks_write_to_one_file_outlast_a_restart_and_a_resume(path):
+    np.save(path, np.full(160, -1))
+
+    def fit(gang, epochs):
+        ids = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                crash_once_saved(gang, "rows", 4, at=6)
+                ids[batch["id"]] = batch["id"]
+
+    train(lambda gang: fit(gang, 1), "rows", 2)
+    assert np.load(path).tolist() == [*range(160)]
+    assert train(lambda gang: fit(gang, 2), "rows", 2, resume=True).steps == 16
+
+
+def test_a_file_that_set_up_empties_cannot_be_put_together_from_several_ranks(path):
+    def fit(gang):
+        ids = None if gang.rank else np.memmap(path, int, "w+", shape=160)
+        gang.all_reduce(np.zeros(1))
+        ids = np.memmap(path, int) if gang.rank else ids
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                crash_once_saved(gang, "emptied", 4)
+                ids[batch["id"]] = 1
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.ids.*several ranks"):
+        train(fit, "emptied", 2)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "x.T",
+        "x.reshape(1, 3, 2, 2).to(memory_format=torch.channels_last)",
+        "x.to_sparse()",
+        "x[:1].expand(3, 4)",
+        "(x * 1j).conj()",
+        "torch.distributions.MultivariateNormal(x, torch.eye(4))",
+    ],
+)
+def test_a_tensors_digest_goes_by_its_values(code):
+    import torch
+
+    made = [eval(code, {"torch": torch, "x": torch.tensor(NUMBERS + n).float()}) for n in (0, 0, 1)]
+    first, same, other = map(summary_of, made)
+    assert first == same != other
