@@ -1,6 +1,5 @@
-"""Format 5 seals the texts of set-up. Running this writes the fixture."""
+"""Format 5 seals the texts of set-up. Release 0.6.0 wrote the fixtures."""
 
-import sqlite3
 from pathlib import Path
 
 import msgspec
@@ -10,11 +9,10 @@ from drumline.errors import PicklingError
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.reader import ChangeReader
 from drumline.training.member.carried.texts import Texts
-from drumline.training.member.carried.writer import ChangeWriter
 from drumline.training.member.set_up import sealed_record
 from drumline.training.member.set_up.first_values import value_of
 from drumline.training.member.set_up.record import record_of
-from drumline.training.member.state import sealing
+from drumline.training.old import set_up_record
 
 FIXTURE = Path(__file__).with_name("sealed-5.bin")
 KEYS = FIXTURE.with_name("sealed-keys-5.bin")
@@ -25,9 +23,9 @@ TOKEN, TEXT = "a made-up token", "open sesame"
 def test_a_text_opens_with_its_token_or_if_it_is_made_again(monkeypatch, token, made):
     monkeypatch.setenv("DRUMLINE_OLD_TOKEN", token)
     record, (_, *carried) = msgspec.msgpack.decode(FIXTURE.read_bytes())
-    assert value_of(sealed_record.unseal(*record, record_of({"fit.login": made})).nodes[1]) == TEXT
-    (texts := Texts()).note([made])
-    assert texts.unseal(*carried) == TEXT
+    assert value_of(set_up_record.unseal(*record, record_of({"fit.login": made})).nodes[1]) == TEXT
+    (texts := Texts()).note("fit.login", [made])
+    assert texts.open_old(*carried) == TEXT
 
 
 @pytest.mark.parametrize("token", [TOKEN, ""])
@@ -35,21 +33,9 @@ def test_keys_open_and_a_connection_is_known_to_be_missing(monkeypatch, token):
     monkeypatch.setenv("DRUMLINE_OLD_TOKEN", token)
     record, streams, unsteady = msgspec.msgpack.decode(KEYS.read_bytes())
     roots = {"fit.logins": (held := {TEXT: 1, "ledger_db": None})}
-    assert TEXT in sealed_record.unseal(*record, record_of({} if token else roots)).nodes[1].edges
+    assert TEXT in set_up_record.unseal(*record, record_of({} if token else roots)).nodes[1].edges
     (baseline := Baseline()).add(roots)
     ChangeReader(baseline, streams, {}, lambda _: None, {}).apply({})
     assert held[TEXT] == 2 and unsteady == sealed_record.digest(TEXT) and b"sesame" not in KEYS.read_bytes()
     with pytest.raises(PicklingError, match="ledger_db has a connection"):
         bool(held["ledger_db"])
-
-
-if __name__ == "__main__":
-    sealing._CIPHER = sealing._cipher_of(TOKEN.encode())
-    (texts := Texts()).note([TEXT])
-    stored = sealed_record.seal(record_of({"fit.login": TEXT})), texts.seal(TEXT)
-    FIXTURE.write_bytes(msgspec.msgpack.encode(stored))
-    (baseline := Baseline()).add(roots := {"fit.logins": {TEXT: 1, "ledger_db": None}})
-    record = sealed_record.seal(record_of(roots))
-    roots["fit.logins"] |= {TEXT: 2, "ledger_db": sqlite3.connect(":memory:")}
-    (writer := ChangeWriter(baseline, (), lambda _: None, lambda _: False, {})).write({})
-    KEYS.write_bytes(msgspec.msgpack.encode((record, writer.streams, sealed_record.digest(TEXT))))

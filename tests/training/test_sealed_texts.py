@@ -1,4 +1,4 @@
-"""No text of set-up can be read in a checkpoint, and a run still resumes under another token."""
+"""No text of set-up can be read in a checkpoint, and a resume under another token asks for the old."""
 
 import argparse
 import contextlib
@@ -31,8 +31,8 @@ def train(name, epochs, make=lambda: "open sesame", token="first", old_token="",
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
                 config[gang.step] = len(raw)
-                seen.append({"who": login})
-        return [each["who"] == login == config["login"] for each in seen]
+                seen.append([login])
+        return [each[0] == login == config["login"] for each in seen]
 
     return dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1, **options).values[0]
 
@@ -70,6 +70,7 @@ def test_nor_is_one_whose_holder_the_loop_changes(name):
 
     def fit(gang):
         sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
+        os.environ["DRUMLINE_OLD_TOKEN"] = "1"
         held, seen = make(), []
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
@@ -84,14 +85,51 @@ def test_nor_is_one_whose_holder_the_loop_changes(name):
 
 
 def test_nor_is_one_that_is_a_dicts_key():
-    assert b"sesame" not in zlib.decompress(sealed_record.seal(record_of({"users": {"open sesame": 1}}))[0])
+    assert b"sesame" not in zlib.decompress(
+        sealed_record.masked(record_of({"u": {"open sesame": 1}})).encode()
+    )
 
 
-def test_another_token_resumes_the_run_and_still_notices_an_edit():
+def test_another_token_needs_the_old_one_to_notice_an_edit():
     train("rebuilt", 1)
-    with pytest.raises(dl.ResumeError, match=r"fit\.login was a value that another token has sealed"):
+    with pytest.raises(dl.ResumeError, match=r"fit\.login.*DRUMLINE_OLD_TOKEN"):
         train("rebuilt", 2, lambda: "another text", token="second")
-    assert train("rebuilt", 2, token="second") == [True, True]
+    with pytest.raises(dl.ResumeError, match=r"fit\.login has other contents"):
+        train("rebuilt", 2, lambda: "another text", token="second", old_token="first")
+    assert train("rebuilt", 2, token="second", old_token="first") == [True, True]
+
+
+def test_a_text_that_the_loop_made_is_never_given_up():
+    def fit(gang):
+        sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
+        os.environ["DRUMLINE_OLD_TOKEN"], trail = "lost", ""
+        for _ in gang.epochs(epochs):
+            trail += "again "
+
+    epochs = 1
+    dl.train(fit, workers=1, name="own")
+    epochs = 2
+    with pytest.raises(dl.ResumeError, match="start a new run with init_from"):
+        dl.train(fit, workers=1, name="own", resume=True)
+
+
+def test_a_model_with_no_text_of_the_loops_goes_on_when_the_token_is_lost():
+    def fit(gang, epochs):
+        import torch
+
+        sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
+        os.environ["DRUMLINE_OLD_TOKEN"] = "lost"
+        model, losses = torch.nn.Sequential(torch.nn.Linear(1, 1)), []
+        gang.track(model=model, optimiser=(optimiser := torch.optim.Adam(model.parameters())))
+        for epoch in gang.epochs(epochs):
+            (loss := model(torch.ones(1)).square().sum()).backward()
+            optimiser.step()
+            losses += [np.float32(loss.item()), datetime.date.min, np.random.default_rng(epoch.index)]
+        return losses[::3]
+
+    dl.train(lambda gang: fit(gang, 1), workers=1, name="torch")
+    resumed = dl.train(lambda gang: fit(gang, 3), workers=1, name="torch", resume=True)
+    assert resumed.values == dl.train(lambda gang: fit(gang, 3), workers=1).values
 
 
 def test_a_text_that_set_up_does_not_make_again_needs_the_old_token():

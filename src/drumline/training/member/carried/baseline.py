@@ -87,7 +87,8 @@ class Baseline:
     def add(self, roots: Mapping[str, Any], saved_anyway: Collection[Hashable] = ()) -> None:
         """Note what the roots lead to. Arrays whose memory is `saved_anyway` need no digest."""
         self.roots.update(roots)
-        self.texts.note(roots.values())
+        for name, value in roots.items():
+            self.texts.note(name, [value])
         self.hook_id = arrays.next_hook_id()
         self.self_saving |= {name for name, obj in roots.items() if "." not in name and saves_itself(obj)}
         for path, obj, kind, held, edges, _ in walk(roots, self._classify):
@@ -113,14 +114,14 @@ class Baseline:
                 node.digest, node.attributes = self._digest, instances.attributes_of(obj)
                 code, parts = _inside(obj)
                 edges |= {("<code>", index): each for index, each in enumerate(code)}
-                self.texts.note(parts)
+                self.texts.note(path[0], parts)
             elif cls is CACHE and kind == "link" and (entries := caches.entries_of(obj)) is not None:
                 node.copy = entries
                 edges |= {("<cached>", at): one for at, one in enumerate(entries) if type(one) not in PLAIN}
             elif kind not in CONTAINERS:
                 node.digest = progress_of(obj)
-            self.texts.note(held.values())
-            self.texts.note(held if kind == "mapping" else ())
+            self.texts.note(path[0], held.values())
+            self.texts.note(path[0], held if kind == "mapping" else ())
 
     def _classify(self, path: Path, obj: Any) -> Kind:
         """Pickle what is large, and look into what cannot be pickled, if all of it lies in attributes."""
@@ -237,4 +238,4 @@ def _inside(obj: object) -> tuple[list[Any], list[Any]]:
     finder = Finder(io.BytesIO(), protocol=5, buffer_callback=lambda _: None)
     with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
         finder.dump(obj)
-    return found, [each for _, each in finder.memo.copy().values()]
+    return found, [each for _, each in sorted(finder.memo.copy().values(), key=lambda noted: noted[0])]

@@ -40,6 +40,11 @@ def emptied_file_of(array: Any) -> MappedFile | None:
     return file if file and file.path in emptied else None
 
 
+def is_address(number: int) -> bool:
+    """Say whether this process has memory there, as it has at an `id` or a thread's `get_ident`."""
+    return 2**45 <= number < 2**48 and not number % 8 and _line_for(number) is not None
+
+
 def _foreign_address(array: Any) -> int:
     """Zero if its library is known to have allocated it."""
     if isinstance(array, np.ndarray):
@@ -64,11 +69,17 @@ def _file_at(address: int) -> MappedFile | None:
 
 def _mapping_at(address: int) -> MappedFile | None:
     """None if it is private and writable."""
+    if not (line := _line_for(address)):
+        return None
+    _, rights, _, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
+    return None if "w" in rights and "p" in rights else MappedFile("".join(path), int(inode), "w" in rights)
+
+
+def _line_for(address: int) -> bytes | None:
     for line in Path("/proc/self/maps").read_bytes().splitlines():
-        if address < int(line[line.index(b"-") + 1 : line.index(b" ")], 16):
-            _, rights, _, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
-            is_own = "w" in rights and "p" in rights
-            return None if is_own else MappedFile("".join(path), int(inode), "w" in rights)
+        start, _, end = line[: line.index(b" ")].partition(b"-")
+        if address < int(end, 16):
+            return line if address >= int(start, 16) else None
     return None
 
 

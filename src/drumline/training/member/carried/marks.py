@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Mapping
 from functools import cache
+from itertools import chain
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
@@ -10,7 +11,9 @@ import xxhash
 
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import MOST_ENTRIES, MOST_NAMED_ENTRIES, pickle_digest
+from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import CONTAINERS, PLAIN, are_plain, contents, kind_of, put_back
+from drumline.training.member.carried.texts import is_array_of_texts, is_textless
 from drumline.training.member.carried.walk import Slot, walk
 
 Marks = dict[str, int]
@@ -65,12 +68,30 @@ def summary_of(value: Any) -> Any:
         return sorted(repr(each) if kind_of(each) in ("value", "link") else "" for each in value)
     if is_flat(value) and are_plain(value) and (not isinstance(value, dict) or are_plain(value.values())):
         return repr(value)  # A pickle would also show which equal strings are one object.
-    is_table = kind == "fixed" and type(value).__module__.partition(".")[0] in ("polars", "pyarrow")
-    if kind in ("whole", "generator") or is_flat(value) or is_table:
+    if kind in ("whole", "generator") or is_flat(value) or _is_table(value):
         return pickle_digest(value)
     if kind == "attributes" and type(value) is FunctionType:
         return _summary_of_code(value.__code__), list(vars(value))
     return kind, [key if type(key) in PLAIN else None for key in contents(value, kind)]
+
+
+def may_hold_text(value: Any) -> bool:
+    """Then its summary would let a reader test guesses. A dict's named keys are the caller's concern."""
+    if is_flat(value):
+        return not all(map(is_textless, chain(value, value.values() if isinstance(value, dict) else ())))
+    if (kind := kind_of(value)) == "value":
+        return not is_textless(value)
+    return is_array_of_texts(value) if kind == "array" else kind == "whole" or _is_table(value)
+
+
+def have_texts(leaves: Mapping[str, Leaf]) -> bool:
+    values = [leaf.value for leaf in leaves.values() if not is_exempt(leaf.value)]
+    keys = (key for each in values if kind_of(each) == "mapping" for key in contents(each, "mapping"))
+    return any(map(may_hold_text, chain(values, keys)))
+
+
+def _is_table(value: Any) -> bool:
+    return kind_of(value) == "fixed" and type(value).__module__.partition(".")[0] in ("polars", "pyarrow")
 
 
 @cache

@@ -42,7 +42,7 @@ from drumline.training.member.carried.kinds import (
     kind_of,
     put_back,
 )
-from drumline.training.member.carried.writer import CONNECTION, EXTRAS, HOOKS, OVERLAPS, SETS, VARIABLE
+from drumline.training.member.carried.writer import CONNECTION, EXTRAS, HOOKS, OVERLAPS, SETS, TABLE, VARIABLE
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.state import in_place
 
@@ -62,7 +62,11 @@ class ChangeReader(StoredUnpickler):
         """`keep` gives an array of `data` in a form that the program may keep and change."""
         self._frames, self._keep = frames, keep
         streams = dict(streams)
-        self._placed = pickle.loads(streams.pop(OVERLAPS)) if OVERLAPS in streams else {}
+        self._texts = baseline.texts.open_table(streams.pop(TABLE)) if TABLE in streams else []
+        self._placed = {}
+        if OVERLAPS in streams:
+            super().__init__(io.BytesIO(streams.pop(OVERLAPS)))
+            self._placed = self.load()
         self._blocks: dict[int, Any] = {}
         super().__init__(io.BytesIO(b"".join(streams.values())))
         self._baseline, self._entries, self._data, self._epoch_at = baseline, len(streams), data, epoch_at
@@ -149,6 +153,8 @@ class ChangeReader(StoredUnpickler):
 
     def persistent_load(self, pid: Any) -> Any:
         match pid:
+            case int():
+                return self._texts[pid]
             case "path", path if (found := self._find(path)) is not MISSING:
                 return found
             case "cell", label, name:
@@ -157,7 +163,7 @@ class ChangeReader(StoredUnpickler):
                 return by_value.FUNCTIONS[name]
             case "global", name:
                 return global_generators(imports_torch=name == "torch.random")[name]
-            case "text", digest, sealed if text := self._baseline.texts.unseal(digest, sealed):
+            case "text", digest, sealed if text := self._baseline.texts.open_old(digest, sealed):
                 return text
             case "epoch", index:
                 return self._epoch_at(index)

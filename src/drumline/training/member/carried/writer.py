@@ -14,7 +14,7 @@ import warnings
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from types import CellType, FrameType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 
@@ -58,19 +58,27 @@ from drumline.training.member.carried.kinds import (
     CONTAINERS,
     PLAIN,
     Globals,
+    Kind,
     are_plain,
     contents,
     extras,
     kind_of,
 )
 from drumline.training.member.carried.managers import held_by_managers
+from drumline.training.member.carried.texts import TEXTS, TextTable
 from drumline.training.member.determinism.generators import global_generators
 
 Change = tuple[Any, ...]  # A path, a kind, and then what that kind needs.
 # Kinds of change beside those of objects, and names of streams beside those of variables.
 VARIABLE, SETS, EXTRAS, OVERLAPS, HOOKS = "variable", "<sets>", "<extras>", "<overlaps>", "<hooks>"
 CONNECTION = "<connection>"  # Says where the loop has put one.
+TABLE = "<texts>"
+_WORDS = (
+    *(VARIABLE, SETS, EXTRAS, HOOKS, CONNECTION, *get_args(Kind), "leaf", "parameter", "result"),
+    *("path", "cell", "function", "global", "epoch", "log", "view", "missing"),
+)
 _DICT_ITERATORS = frozenset(map(type, (iter({0: 0}.values()), iter({0: 0}.items()), iter(OrderedDict()))))
+_BUILT_IN = frozenset({bool, float, int, type(None), tuple, list, dict})
 _NAMESPACES = Globals, ModuleType, type
 _EMPTY_IF_FALSE = frozenset({dict, list, set, OrderedDict})
 
@@ -95,6 +103,7 @@ class ChangeWriter(ModulePickler):
         self._baseline, self._nodes, self._tracked_memory = baseline, baseline.nodes, tracked_memory
         self._epoch_index, self._is_the_loops = epoch_index, is_the_loops
         self._name, self._frames, self._texts = "", frames, baseline.texts
+        self._table = TextTable(baseline.texts, (*_WORDS, *frames, *by_value.FUNCTIONS, *global_generators()))
         self._namespaces: dict[int, Globals] = {}
         self._replaced: set[int] = set()  # Objects of the baseline that cannot be restored in place.
         self._refilled: set[int] = set()  # Whole ones that have changed, and can be.
@@ -113,6 +122,10 @@ class ChangeWriter(ModulePickler):
         self._bytes: list[tuple[str, Any]] = []  # Buffers, by the variable that leads to them.
         self._named = {id(each): ("function", name) for name, each in by_value.FUNCTIONS.items()}
         self._named |= {id(each): ("global", name) for name, each in global_generators().items()}
+
+    def allow(self, names: Iterable[Hashable]) -> None:
+        """These need no encryption, as the keys of tracked state do not."""
+        self._table.allow(names)
 
     def write(self, variables: Mapping[str, Any], in_with: bool = False, built: Iterable[Any] = ()) -> None:
         """`built` has the objects whose constructors wait for the loop."""
@@ -145,6 +158,8 @@ class ChangeWriter(ModulePickler):
                 entries[str(path[0])].append((path, CONNECTION, key, gap in gaps.used))
         for name, changes in entries.items():
             changes += [(path, CONNECTION, key) for path, key in _connections_in(changes)]
+            for path, kind, first, *_ in changes:
+                self._table.allow((*path, *(first if kind in ("attributes", EXTRAS) else ())))
             self._add_stream(name, changes)
         for module in self._baseline.late_modules():
             saved = module, contents(module, "attributes"), self._baseline.late.left_alone(module)
@@ -157,6 +172,7 @@ class ChangeWriter(ModulePickler):
         if (hook_id := arrays.next_hook_id()) > self._baseline.hook_id:
             self._add_stream(HOOKS, [((), HOOKS, hook_id)])
         if orders := set_layouts.orders_of(self._sets.values()):
+            self._table.allow(part for order in orders for part in order[-1] or ())
             self._add_stream(SETS, [((), SETS, *order) for order in orders])
         for node in self._numbered.values():
             if (first := next(iter(node.obj))) in self._nodes or first in self._seen:
@@ -169,7 +185,11 @@ class ChangeWriter(ModulePickler):
                 self._obstruct(name, "bytes that an array of the loop's lies in, which")
         self._check_replaced_arrays()
         if self._made and (placed := overlaps.placements(self._made, self._changing_arrays())):
-            self.streams[OVERLAPS] = pickle.dumps(placed)
+            self._table.allow(step for path, *_ in placed.values() for step in path or ())
+            self.clear_memo()  # It is read before the rest.
+            self._add_stream(OVERLAPS, placed)
+        if table := self._table.stored():
+            self.streams[TABLE] = table
 
     def _check_replaced_arrays(self) -> None:
         """An array of records or objects comes back as a copy, which would part it from its views."""
@@ -198,8 +218,9 @@ class ChangeWriter(ModulePickler):
         nodes = (node for key, node in self._nodes.items() if node.kind == "array" and key not in self._moved)
         return {node.path: node.obj for node in nodes if not arrays.is_outside(node.obj)}
 
-    def _add_stream(self, name: str, changes: list[Change]) -> None:
+    def _add_stream(self, name: str, changes: object) -> None:
         self._name = name
+        self._table.allow([name])
         with warnings.catch_warnings(action="ignore"):
             self.dump(changes)
         self.streams[name] = self._stream.getvalue()
@@ -207,8 +228,12 @@ class ChangeWriter(ModulePickler):
         self._stream.truncate()
 
     def persistent_id(self, obj: Any) -> Any:
+        if type(obj) in TEXTS:
+            return self._table.number_of(obj)
+        if type(obj) not in _BUILT_IN and (id(obj) not in self._nodes or id(obj) in self._replaced):
+            self._table.allow_parts_of(obj)
         if type(obj) in PLAIN:
-            return self._texts.seal(obj) if self._texts.has(obj) else None
+            return None
         if type(obj) is Unsent and id(obj) not in self._nodes:
             return ("missing",)
         if type(obj) in buffers.BYTES:
@@ -216,7 +241,10 @@ class ChangeWriter(ModulePickler):
         if (node := self._nodes.get(id(obj))) and node.kind != "link" and id(obj) not in self._replaced:
             self._note_keys(node.path[0], node.path)
             self._referred_to.add(id(obj))
-            return "path", node.path if self._texts.has_any(node.path) else pickle.dumps(node.path)
+            self._table.allow(node.path)
+            return "path", node.path if self._texts.has_any(node.path) else self._table.public_pickle(
+                node.path
+            )
         if id(obj) in self._managed and not is_exempt(obj):
             self._obstruct(self._name, "an object that a `with` block around the loop also holds, which")
         if type(obj) in (dict, defaultdict, set) and id(obj) not in self._numbered:
@@ -230,6 +258,7 @@ class ChangeWriter(ModulePickler):
         if named := self._named.get(id(obj)):
             return named
         if type(obj) is CellType and (variable := variable_of(obj, self._frames)):
+            self._table.allow(variable)
             return "cell", *variable
         kind = kind_of(obj)
         if kind in ("sequence", "link") and issubclass(type(obj), set | frozenset):
@@ -313,7 +342,7 @@ class ChangeWriter(ModulePickler):
             ]
             return instances.state_of(obj), names
         if node.kind == "generator":
-            return None, pickle.dumps(random_states.state_of(obj))
+            return None, self._table.public_pickle(random_states.state_of(obj))
         if node.kind == "fixed" and node.digest is not None:
             if (position := read_position(obj)) == UNKNOWN:
                 self._obstruct(node.path[0], "a text file that is read with `next` or `for`, whose position")
@@ -325,6 +354,7 @@ class ChangeWriter(ModulePickler):
         if node.kind not in CONTAINERS:
             return None
         layout = node.layout and set_layouts.layout_of(obj)
+        self._table.allow(layout or ())
         if node.cls in _EMPTY_IF_FALSE and not then and not obj and layout == node.layout:
             return None
         now = contents(obj, node.kind)
@@ -337,7 +367,9 @@ class ChangeWriter(ModulePickler):
         is_plain = are_plain(now.values()) and are_plain(now)
         is_plain = is_plain and not self._texts.has_any(itertools.chain(now, now.values()))
         kept = None if node.layout else self._left_alone(node, now)
-        return pickle.dumps(now) if is_plain else now, None, *([layout or kept] if layout or kept else [])
+        has_texts = not TEXTS.isdisjoint(map(type, itertools.chain(now, now.values())))
+        dumps = pickle.dumps if has_texts else self._table.public_pickle
+        return dumps(now) if is_plain else now, None, *([layout or kept] if layout or kept else [])
 
     def _left_alone(self, node: SeenObject, now: dict[Any, Any]) -> tuple[list[Any], list[Any]] | None:
         """The keys that set-up gave a dict or list, and those of them that still hold what it put there."""

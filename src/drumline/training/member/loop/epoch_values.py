@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 from drumline.errors import ResumeError
 from drumline.training.member.carried import arrays, instances
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, put_back
-from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
+from drumline.training.member.carried.marks import Leaf, Marks, have_texts, is_flat, leaves_of, marks_of
+from drumline.training.member.state import sealing
 from drumline.training.member.state.snapshots import Snapshots
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Resumption
@@ -34,6 +35,7 @@ class EpochValues:
         marks = marks_of(leaves := self._tracker.leaves())
         self._choices = self._chosen()
         snapshots.marks = [*marks.values(), *self._choices]
+        snapshots.marks_texts = snapshots.marks_texts or have_texts(leaves)
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
 
@@ -47,6 +49,8 @@ class EpochValues:
     ) -> None:
         """Call after `note`, in the checkpoint's epoch."""
         saved, first, made, choices = resumption.state, self.saved_marks, {}, {}
+        if saved.epoch_start and saved.marks and not first and (is_resized or is_edited):
+            sealing.refuse_for_old_token("a change in mid-epoch needs the values that the epoch began with")
         if saved.carried and not (first or resumption.saved.artifact.final):
             self._snapshots.marks = None
             if is_resized:

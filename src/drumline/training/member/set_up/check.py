@@ -17,7 +17,14 @@ from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.carried.walk import Path
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.files import mapped_files
-from drumline.training.member.set_up import edits, late_imports, own_values, record, sealed_record
+from drumline.training.member.set_up import (
+    credentials,
+    edits,
+    late_imports,
+    own_values,
+    record,
+    sealed_record,
+)
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
 from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
@@ -26,6 +33,7 @@ from drumline.training.member.set_up.record import Pair, Record, compare, record
 from drumline.training.member.state import sealing
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch, SetUpDiffers
+from drumline.training.old import set_up_record as old_record
 from drumline.training.repeats import some_of
 
 _M_PERTURB = -6
@@ -59,8 +67,9 @@ class SetUpCheck:
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
         self._taken: list[Pair] = []  # The named edits.
         self._new_arrays: dict[Path, Any] = {}  # Of those, the tracked constants.
-        # Lost, and other at every start. Digests of their names, since a dict's key may be a secret.
-        self._unsteady: set[str] = set(self._first.get("unsteady", ()))
+        # Lost, and other at every start, by the digests of their names.
+        self._unsteady: set[str] = set()
+        self._stayed_new: set[str] = set()
         self._has_edited_value = False
         self._tracked_memory: set[Hashable] = set()
         self._settings: dict[str, Any] = {}
@@ -88,10 +97,13 @@ class SetUpCheck:
             ctypes.CDLL(None).mallopt(_M_PERTURB, 0)
         if self._tracker.sees_tracked_early:  # Its set-up sees saved state.
             return None
+        if sealed := self._first.get("private"):
+            self._first |= sealing.unseal_object(sealed, sealed_record.LABEL) or {}
+        self._unsteady.update(self._first.get("unsteady", ()))
         code = LoopCode(self._tracker.carrier.labelled_calls())
-        process = own_values.this_process(self._began, self.told)
         self._settings = terms.settings | code.digests()
         self._now = self._record(keeps_values=True)
+        process = own_values.this_process(self._began, self.told, self._spec.program_began, self._now.objects)
         late = self._tracker.carrier.baseline.late
         late.expect(late_imports.unimported_behind(step for node in self._now.nodes for step in node.edges))
         if self._is_resumed:
@@ -100,17 +112,22 @@ class SetUpCheck:
         program = self._spec.code and (self._spec.code, xxh3_64_hexdigest(inputs.encode(errors="replace")))
         if self._first:
             self._settle(
-                code, terms, process, is_same_program=bool(program) and program == self._first["program"]
+                code, terms, process, is_same_program=bool(program) and program == self._first.get("program")
             )
-        readable, sealed = sealed_record.seal(self._now)
+        private: dict[str, Any] = {
+            "program": program,
+            "unsteady": sorted(self._unsteady),
+            "credentials": credentials.used_by(self._now.objects),
+        }
+        if masked := sealed_record.masked(self._now):
+            private |= {"record": self._now.encode(), "is masked": False}
         made = {
-            "record": readable,
-            "sealed": sealed,
+            "record": (masked or self._now).encode(),
+            "is masked": bool(masked),
+            "private": sealing.seal_object(private, sealed_record.LABEL),
             "process": tuple(process),
             "workers": self._group.size,
-            "program": program,
             "limits": terms.limits,
-            "unsteady": sorted(self._unsteady),
             "python": sys.version_info[:2],
         }
         blobs: dict[str, memoryview] = {}
@@ -135,10 +152,10 @@ class SetUpCheck:
         for pair in self._lost:
             is_refilled = pair.now is not None and id(self._now.objects[pair.now]) in refilled
             if not (is_refilled or not changed.keys().isdisjoint(_holders(pair))):
-                lost.append(pair.name)
+                lost += [pair.label] if sealed_record.digest(pair.name) not in self._unsteady else []
         self._lost, self._taken, self._new_arrays, self._now = [], [], {}, Record([])
         if self._first and not self._is_replica:
-            self._judge_restore(lost, [pair.name for pair in overruled])
+            self._judge_restore(lost, [pair.label for pair in overruled])
         if self._saved and not self._is_replica:
             self._tracker.mapped.after_restore(self._group, refilled, self._spec.repeats_first_step)
         self._first, self._saved = {}, None
@@ -159,9 +176,7 @@ class SetUpCheck:
     def _settle(
         self, code: LoopCode, terms: Terms, process: own_values.Process, is_same_program: bool
     ) -> None:
-        host = record_of({"host": own_values.Process(*self._first["process"]).host})
-        known = Record(self._now.nodes + host.nodes)
-        first = sealed_record.unseal(self._first["record"], self._first.get("sealed"), known)
+        first = self._first_record(code, process)
 
         def differences() -> tuple[list[Pair], dict[int, int]]:
             pairs, partners = compare(first, self._now)
@@ -169,6 +184,11 @@ class SetUpCheck:
             return pairs, partners
 
         pairs, partners = differences()
+        if self._stayed_new:
+            self.notices.append(
+                f"goes on with the new {some_of(self._stayed_new)}, as with any clock reading, credential or "
+                "value of one process"
+            )
         self._look = {pair.name: self._summary(pair) for pair in pairs}
         if self._earlier_look is not None and not self._is_resized:
             # Unwritten memory that was as the first start's in the earlier look has been filled in this one.
@@ -180,7 +200,7 @@ class SetUpCheck:
         elif self._is_resized:  # An earlier release began the run, and then chose another size.
             back = []
         if masked := [pair for pair in back if sealed_record.is_masked(first, pair.first, partners)]:
-            sealing.require_old_token(f"the run needs its first {some_of({pair.name for pair in masked})}")
+            sealing.require_old_token(f"the run needs its first {some_of({pair.label for pair in masked})}")
             back = [pair for pair in back if pair not in masked]
         if not back:
             return
@@ -202,6 +222,23 @@ class SetUpCheck:
         may_stay = self._differs_only_now if self._is_resized else self._differs_again
         self._unsteady |= {sealed_record.digest(pair.name) for pair in self._lost if may_stay(pair.name)}
 
+    def _first_record(self, code: LoopCode, process: own_values.Process) -> Record:
+        if "private" not in self._first:
+            host = record_of({"host": own_values.Process(*self._first["process"]).host})
+            known = Record(self._now.nodes + host.nodes, self._now.objects)
+            return old_record.unseal(self._first["record"], self._first.get("sealed"), known)
+        first = Record.decode(self._first["record"])
+        if self._first["is masked"]:
+            reach, unknown = code.reach_in(self._now), set()
+            for pair in filter(reach.has, sealed_record.fill_from(first, self._now)):
+                value = self._now.objects[pair.now or 0]
+                is_host = type(value) is str and value == process.host
+                if not (is_host or credentials.is_named_as_one(pair.path[-1], value)):
+                    unknown.add(pair.label)
+            if unknown:
+                sealing.require_old_token(f"the run needs its first {some_of(unknown)}")
+        return first
+
     def _stays_new(
         self, pair: Pair, first: Record, process: own_values.Process, is_same_program: bool
     ) -> bool:
@@ -214,14 +251,26 @@ class SetUpCheck:
             return not self._is_resumed or mapped_files.name_of(file) in self._tracker.mapped.written
         if pair.first is None or pair.now is None or first.nodes[pair.first].kind != "value":
             return False
-        if self._summary(pair).startswith(record.HIDDEN) and not self._is_resumed:
-            return first.nodes[pair.first].summary.startswith(record.HIDDEN)  # The first may have expired.
+        if edits.is_among(pair.name, edits.kept_by(self._spec.changed)):
+            return False
         values = value_of(first.nodes[pair.first]), self._now.objects[pair.now]
-        if own_values.is_own(values, (own_values.Process(*self._first["process"]), process)):
-            return True
         is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
         is_no_edit |= is_same_program and self.knows_restart
-        return is_no_edit and own_values.names_own_file(*values, process)
+        is_gone = first.nodes[pair.first].summary.startswith(old_record.HIDDEN) and not self._is_resumed
+        is_own = self._is_own(pair.path[-1], values, process)
+        if stays := is_own or is_gone or (is_no_edit and own_values.names_own_file(*values, process)):
+            self._stayed_new.add(pair.label)
+        return stays
+
+    def _is_own(self, name: object, values: tuple[Any, Any], process: own_values.Process) -> bool:
+        first = own_values.Process(*self._first["process"])
+        if self._is_resumed or first.program_began != process.program_began:
+            first, process = first.with_its_program(), process.with_its_program()
+        return (
+            credentials.is_named_as_one(name, values[1])
+            or credentials.is_renewed(*values, self._first.get("credentials", {}))
+            or own_values.is_own(values, (first, process))
+        )
 
     def _judge_edits(
         self, first: Record, pairs: list[Pair], code: LoopCode, terms: Terms, is_same_program: bool
@@ -253,14 +302,14 @@ class SetUpCheck:
             self._look_again(some_of(unnamed.keys()))
             raise edits.refusal(unnamed, self._spec.changed, terms.bars_edits)
         if is_of_step and found.back:
-            self.notices.append(f"keeps its first {some_of({pair.name for pair in found.back})}")
+            self.notices.append(f"keeps its first {some_of({pair.label for pair in found.back})}")
         return found.back + [pair for pair in pairs if pair.path in not_edited]
 
     def _takes_late_value(self, process: own_values.Process, name: str, first: Any, now: Any) -> bool:
         """For a variable of a module that the loop imports, which no record holds."""
         if first is now or not self._first or marks_below({name: first}) == marks_below({name: now}):
             return False
-        is_own = own_values.is_own((first, now), (own_values.Process(*self._first["process"]), process))
+        is_own = self._is_own(name, (first, now), process)
         if is_own or edits.is_among(name, edits.kept_by(self._spec.changed)):
             return False
         if not edits.is_among(name, self._spec.changed):
@@ -282,7 +331,7 @@ class SetUpCheck:
         of_rank_0 = self._group.broadcast(own)
         equal = self._group.all_gather({name for name in own if of_rank_0.get(name) == own[name]}, "epochs")
         if shared := set.intersection(*equal):
-            self._look_again(some_of(shared))
+            self._look_again(some_of({pair.label for pair in pairs if pair.name in shared}))
         drawn = set(filter(self._differs_again, shared)) | set(filter(self._differs_only_now, own))
         return {pair.path for pair in pairs if pair.name in drawn}
 
@@ -319,7 +368,6 @@ class SetUpCheck:
         return False
 
     def _judge_restore(self, lost: list[str], overruled: list[str]) -> None:
-        lost = [name for name in lost if sealed_record.digest(name) not in self._unsteady]
         overruled = [] if self._is_resized else overruled
         found = self._group.all_gather((lost, overruled, self._has_edited_value), "epochs")
         if names := {name for each in found for name in each[0]}:

@@ -5,9 +5,11 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.training.member.carried.texts import is_textless
+from drumline.training.member.set_up.first_values import value_of
 from drumline.training.member.set_up.late_imports import module_in
 from drumline.training.member.set_up.loop_code import Reach
-from drumline.training.member.set_up.record import Pair, Record, shown
+from drumline.training.member.set_up.record import Pair, Record
 
 MOST_SHOWN = 12
 NOT = "not "  # Before a name in `changed`, it keeps the first value.
@@ -56,7 +58,7 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
     for pair in pairs:
         of_code = is_code(pair, first, now)
         name = pair.name.removesuffix("()") + "()" * of_code
-        old, new = shown(first, pair.first), shown(now, pair.now)
+        old, new = _shown(first, pair.first), _shown(now, pair.now)
         change = f"was {old}, and is now {new}" if old != new else "has other contents"
         is_named = is_among(name, resume.changed) and not terms.bars_edits
         is_named |= is_resized and (resume.takes_all or (old, new) == tuple(map(str, resume.workers)))
@@ -74,8 +76,23 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
             edits.named.append(pair)
             edits.sizes[name] = new, change
         elif not _is_a_limit(pair, now, (old, new), reach, resume):
-            edits.unnamed[name] = "has been edited" if of_code else change
+            if pair.label != pair.name:
+                edits.unnamed[pair.label] = "has other contents"
+            else:
+                edits.unnamed[name] = "has been edited" if of_code else change
     return edits
+
+
+def _shown(record: Record, index: int | None) -> str:
+    """Only numbers and times are spelt out, since any text may be a secret."""
+    if index is None:
+        return "absent"
+    node = record.nodes[index]
+    is_number = node.kind == "value" and (value := value_of(node)) is not None and is_textless(value)
+    are_numbers = node.kind == "array" and node.summary[:1] == "[" and {"'", '"'}.isdisjoint(node.summary)
+    if is_number or are_numbers or node.kept == [None]:
+        return node.summary.partition(" #")[0]
+    return node.cls.rpartition(":")[2] if " " in node.cls else f"a {node.cls.rpartition(':')[2]}"
 
 
 def kept_by(changed: Collection[str]) -> list[str]:

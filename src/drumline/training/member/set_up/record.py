@@ -18,7 +18,8 @@ from xxhash import xxh3_64_hexdigest
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
 from drumline.runtime.variables.places import PER_PROCESS
-from drumline.training.member.carried import arrays, instances
+from drumline.training.member.carried import arrays, instances, mappings
+from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
@@ -29,8 +30,6 @@ from drumline.training.member.set_up import late_imports, own_values
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
 TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
 MOST_SHOWN = 60
-# There is only a digest of a longer text that is named like a key, or is an environment variable's value.
-SHORTEST_HIDDEN, HIDDEN = 16, "a text that may be a secret"
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _IMMUTABLE = ("value", "link", "fixed")
@@ -71,6 +70,17 @@ class Pair(NamedTuple):
     first: int | None
     now: int | None
     above: "Pair | None"
+    is_entry: bool = False  # Whether the last step is a dict's key.
+
+    @property
+    def label(self) -> str:
+        """Its name for a message, which ends before any key that may be a secret."""
+        shown, each = self, self
+        while each.above:
+            if each.is_entry and not is_a_name(each.path[-1]):
+                shown = each.above
+            each = each.above
+        return shown.name
 
     @property
     def name(self) -> str:
@@ -122,17 +132,9 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
             differing.append(pair)
         if one.kind == other.kind:
             for step in one.edges | other.edges:
-                queue.append(Pair((*pair.path, step), one.edges.get(step), other.edges.get(step), pair))
+                ends = one.edges.get(step), other.edges.get(step)
+                queue.append(Pair((*pair.path, step), *ends, pair, one.kind == "mapping"))
     return differing, partners
-
-
-def shown(record: Record, index: int | None) -> str:
-    if index is None:
-        return "absent"
-    node = record.nodes[index]
-    if node.kind == "value" or (node.kind == "array" and node.summary.startswith("[")):
-        return node.summary.partition(" #")[0]
-    return node.cls.rpartition(":")[2] if " " in node.cls else f"a {node.cls.rpartition(':')[2]}"
 
 
 def _has_other_order(one: Node, other: Node) -> bool:
@@ -146,7 +148,6 @@ def _has_other_order(one: Node, other: Node) -> bool:
 class _Recorder:
     def __init__(self, saved_anyway: Collection[Hashable], room: int) -> None:
         self._saved_anyway, self._room = saved_anyway, room
-        self._secrets, self._variables = own_values.secrets(), set(os.environ.values())
         self._folder = os.path.join(os.getcwd(), "")  # The program's is another on each node.
 
     def record(self, roots: dict[str, Any]) -> Record:
@@ -166,11 +167,11 @@ class _Recorder:
 
     def _node(self, found: Found) -> Node:
         """It may change the edges that the walk takes."""
-        path, obj, kind, held, edges, _ = found
+        _, obj, kind, held, edges, _ = found
         cls: Any = type(obj)
         name = class_name(cls)
         if kind == "value":
-            return self._value(obj, name, path[-1])
+            return self._value(int(obj) if cls is own_values.Generation else obj)
         if (kind in ("fixed", "whole") and is_exempt(obj)) or (
             kind == "fixed" and name.startswith("drumline.")
         ):
@@ -207,12 +208,8 @@ class _Recorder:
                 edges |= rest
         return Node(name, kind, summary, {}, count, kept)
 
-    def _value(self, value: Any, name: str, step: Hashable) -> Node:
-        if type(value) in (str, bytes) and own_values.is_secret(str(step), value, self._secrets):
-            return Node(name, "exempt", "", {}, 0, None)
-        is_long_text = type(value) is str and len(value) >= SHORTEST_HIDDEN
-        if is_long_text and (value in self._variables or own_values.may_be_a_key(str(step), value)):
-            return Node(name, "value", f"{HIDDEN} #{_digest(value)}", {}, 0, None)
+    def _value(self, value: Any) -> Node:
+        name = class_name(type(value))
         summary = repr(value) if type(value) is int and abs(value) < 2**256 else summary_of(value)
         summary = summary.replace(self._folder, "").replace(self._folder[:-1] + "'", ".'")
         if len(summary) <= MOST_SHOWN and type(value) in (bool, float, int, str, type(None)):
@@ -278,7 +275,7 @@ def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dic
     Returns the edges to keys that are objects.
     """
     is_of_hooks = type(obj) is OrderedDict and all(map(callable, held.values()))
-    if any(type(key) is int and (is_of_hooks or own_values.is_address(key)) for key in held):
+    if any(type(key) is int and (is_of_hooks or mappings.is_address(key)) for key in held):
         steps = list(edges.items())
         edges.clear()
         edges |= {(ENTRY, at) if at < len(held) else step: each for at, (step, each) in enumerate(steps)}

@@ -1,57 +1,56 @@
-"""The record of set-up as it is stored. Any text may be a secret, so only its digest can be read."""
+"""The record of set-up as it is stored. Any text may be a secret, so not even its digest can be read."""
 
-import datetime
-import pickle
-import zlib
-from numbers import Number
-from types import NoneType
+from collections import deque
+from collections.abc import Hashable, Iterable
 from typing import Any
 
-import numpy as np
 from xxhash import xxh3_128_hexdigest
 
-from drumline.training.member.set_up.record import HIDDEN, Node, Record
-from drumline.training.member.state import sealing
+from drumline.training.member.carried.marks import may_hold_text
+from drumline.training.member.set_up.late_imports import module_in
+from drumline.training.member.set_up.record import Node, Pair, Record
 
-_LABEL = "the record of set-up"
-_KEYS = -1  # In place of a node's index, for the texts that are keys of dicts.
-_SEALED_KEY = "<a key that another token has sealed"
-_NUMBERS = (Number, NoneType, np.bool_, np.datetime64, datetime.date, datetime.time, datetime.timedelta)
+LABEL = "the record of set-up"
+_KEY = "<sealed key>"  # With its place, it is the step to such an entry.
 
 
-def seal(record: Record) -> tuple[bytes, bytes]:
-    """Returns the record without the values that may hold a text, and those values, encrypted."""
-    nodes, values = list(record.nodes), dict[int, Any]()
+def masked(record: Record) -> Record | None:
+    """What a cluster with another token may know of it. None if that is all."""
+    nodes, of_code = list(record.nodes), set[int]()
     for index, node in enumerate(nodes):
-        if _may_hold_text(node, record.objects[index]):
-            nodes[index], values[index] = _masked(node), (node.summary, node.kept)
         if node.kind == "mapping":
-            nodes[index] = node._replace(edges={_masked_key(key): at for key, at in node.edges.items()})
-    if keys := _keys_in(record):
-        values[_KEYS] = keys
-    return Record(nodes).encode(), sealing.seal(zlib.compress(pickle.dumps(values, 5), 1), _LABEL)
+            steps = [(_KEY, at) if _is_text(key) else key for at, key in enumerate(node.edges)]
+            nodes[index] = _with_steps(node, steps)
+            continue
+        of_code.update(at for step, at in node.edges.items() if module_in(step) or str(step).endswith("()"))
+        if index and node.kind != "exempt" and index not in of_code and may_hold_text(record.objects[index]):
+            nodes[index] = node._replace(summary="sealed", kept=False)
+    return None if nodes == record.nodes else Record(nodes)
 
 
-def unseal(readable: bytes, sealed: bytes | None, now: Record) -> Record:
-    """Under another token, the values that set-up has made again come from `now`. The rest stay masked."""
-    first = Record.decode(readable)
-    if opened := sealed and sealing.unseal(sealed, _LABEL):
-        values = pickle.loads(zlib.decompress(opened))
-    else:
-        made = {_masked(node)[:3]: (node.summary, node.kept) for node in now.nodes}
-        masked = ((at, node[:3]) for at, node in enumerate(first.nodes) if node.kept is False)
-        values = {at: made[key] for at, key in masked if key in made}
-    keys = values.pop(_KEYS, None) or _keys_in(now)
-    for index, (summary, kept) in values.items():
-        first.nodes[index] = first.nodes[index]._replace(summary=summary, kept=kept)
-    for node in [each for each in first.nodes if each.kind == "mapping"]:
-        edges = {keys.get(key, key): at for key, at in node.edges.items()}
-        node.edges.clear()
-        node.edges.update(edges)
-        for key, at in edges.items():
-            if type(key) is str and key.startswith(_SEALED_KEY):
-                first.nodes[at] = first.nodes[at]._replace(kept=False)
-    return first
+def fill_from(first: Record, now: Record) -> list[Pair]:
+    """Give a masked record the texts that now lie in the same places. Returns those places."""
+    taken: list[Pair] = []
+    queue, seen = deque([Pair((), 0, 0, None)]), set()
+    while queue:
+        pair = queue.popleft()
+        if pair.first is None or pair.now is None or pair.first in seen:
+            continue
+        seen.add(pair.first)
+        one, other = first.nodes[pair.first], now.nodes[pair.now]
+        if one[:2] != other[:2]:
+            continue
+        if one.kept is False:
+            one = one._replace(summary=other.summary, kept=other.kept)
+            taken.append(pair)
+        keys = {(_KEY, at): key for at, key in enumerate(other.edges) if _is_text(key)}
+        steps: list[Any] = list(one.edges)
+        first.nodes[pair.first] = one = _with_steps(one, (keys.get(step, step) for step in steps))
+        for step, at in one.edges.items():
+            is_key = one.kind == "mapping" and _is_text(step)
+            queue.append(below := Pair((*pair.path, step), at, other.edges.get(step), pair, is_key))
+            taken += [below] * is_key
+    return taken
 
 
 def is_masked(first: Record, index: int | None, partners: dict[int, int]) -> bool:
@@ -67,22 +66,9 @@ def digest(text: str | bytes) -> str:
     return xxh3_128_hexdigest(ascii(text).encode())
 
 
-def _may_hold_text(node: Node, obj: object) -> bool:
-    if node.kind == "array":
-        return getattr(getattr(obj, "dtype", None), "kind", None) in ("S", "U", "V")
-    if node.kind == "value":
-        return not isinstance(obj, _NUMBERS) and not node.summary.startswith(HIDDEN)
-    return node.kind == "whole" and node.kept is not None
+def _is_text(key: object) -> bool:
+    return type(key) in (str, bytes)
 
 
-def _keys_in(record: Record) -> dict[Any, Any]:
-    keys = {key: None for node in record.nodes if node.kind == "mapping" for key in node.edges}
-    return {_masked_key(key): key for key in keys if type(key) in (str, bytes)}
-
-
-def _masked_key(key: Any) -> Any:
-    return f"{_SEALED_KEY} #{digest(key)}>" if type(key) in (str, bytes) else key
-
-
-def _masked(node: Node) -> Node:
-    return node._replace(summary=f"a value that another token has sealed #{digest(node.summary)}", kept=False)
+def _with_steps(node: Node, steps: Iterable[Hashable]) -> Node:
+    return node._replace(edges=dict(zip(steps, node.edges.values(), strict=True)))

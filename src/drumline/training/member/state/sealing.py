@@ -3,6 +3,8 @@
 import contextlib
 import hmac
 import os
+import pickle
+from typing import Any, NoReturn
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
@@ -11,6 +13,12 @@ from drumline.errors import ResumeError
 from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
 
 _GIVEN_UP = "lost"
+_CHUNK_BYTES = 8 * 2**20  # The cipher takes less than 2 GiB at once.
+_ASK = (
+    ", and its checkpoint was saved under another token, which alone opens that value. Put that cluster's "
+    f"token in ${OLD_TOKEN_VARIABLE}, as with `submit --env`. If you no longer have it, "
+)
+Sealed = list[bytes]
 
 
 def _cipher_of(key: bytes) -> AESSIV:
@@ -33,14 +41,28 @@ def unseal(sealed: bytes, label: str, key: str | None = None) -> bytes | None:
     return None
 
 
+def seal_object(obj: object, label: str) -> Sealed:
+    data = pickle.dumps(obj, 5)
+    return [seal(data[at : at + _CHUNK_BYTES], label) for at in range(0, len(data), _CHUNK_BYTES)]
+
+
+def unseal_object(sealed: Sealed, label: str) -> Any:
+    """None if no token opens it."""
+    chunks = [unseal(each, label) or b"" for each in sealed]
+    return pickle.loads(b"".join(chunks)) if all(chunks) else None
+
+
 def require_old_token(why: str) -> None:
     """Returns only if the user has given that token up."""
     if _old_token() != _GIVEN_UP:
         raise ResumeError(
-            f"{why}, and its checkpoint was saved under another token, which alone opens that value. Put "
-            f"that cluster's token in ${OLD_TOKEN_VARIABLE}, as with `submit --env`. If you no longer have "
-            f"it, {OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
+            f"{why}{_ASK}{OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
         )
+
+
+def refuse_for_old_token(why: str) -> NoReturn:
+    """For a value that set-up does not give."""
+    raise ResumeError(f"{why}{_ASK}start a new run with init_from")
 
 
 def _old_token() -> str:

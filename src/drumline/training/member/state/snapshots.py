@@ -26,6 +26,7 @@ from drumline.training.checkpoints.sharing import Upload, uploads_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.determinism.one_model import OneModel
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.state import sealing
 from drumline.training.member.state.kept_blobs import Blob, Blobs, Overflow, SetAside, StoredBlob
 from drumline.training.member.state.tracking import NO_VALUE, Tracker
 from drumline.training.messages import Launch, SnapshotTaken
@@ -72,6 +73,7 @@ class Snapshots:
         self.every_steps = launch.spec.checkpoint_steps
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
+        self.marks_texts = False  # Whether one of those may be of a text.
         self.complete_final: Callable[[RankState, Blobs], tuple[RankState, Blobs]] = lambda *both: both
         self._made: tuple[Packed | None, Blobs] = None, {}  # The record of set-up.
         self._notices: list[str] = []
@@ -187,7 +189,10 @@ class Snapshots:
     ) -> tuple[RankState, Blobs]:
         state, blobs = self._tracker.capture(value, position.batch is not None and not is_last, is_last)
         start = self.start if value is NO_VALUE and not is_last else None
-        marks = None if self.marks is None else pack(np.fromiter(self.marks, "<u8").tobytes(), "marks", blobs)
+        marks = None
+        if self.marks is not None:
+            data = np.fromiter(self.marks, "<u8").tobytes()
+            marks = pack(sealing.seal_object(data, "marks") if self.marks_texts else data, "marks", blobs)
         state = replace(
             state,
             threads=self._threads,

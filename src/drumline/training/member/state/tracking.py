@@ -21,7 +21,7 @@ from drumline.training.member.files.mapped_files import MappedFiles
 from drumline.training.member.files.own_files import OwnFiles
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
-from drumline.training.member.state import in_place, tracked_constants, warm_start
+from drumline.training.member.state import in_place, sealing, tracked_constants, warm_start
 from drumline.training.member.state.first_rates import FirstRates
 from drumline.training.member.state.rebinding import Holders
 from drumline.training.member.state.schedulers import Schedulers
@@ -208,7 +208,7 @@ class Tracker:
         self.files.end_set_up()
         carried = self._saved.carried if self._saved else None
         if self._saved:
-            self.mapped.written.update(unpack(self._saved.generators, self._blobs).get("mapped files", ()))
+            self.mapped.written.update(self._process_state_in(self._saved).get("mapped files", ()))
         self.carrier.enter_epochs(source, carried.functions if carried else [])
 
     def arrive(self, point: Point, source: object) -> None:
@@ -265,7 +265,17 @@ class Tracker:
 
     def marks_in(self, saved: RankState) -> Collection[int]:
         """Call before the checkpoint has been restored for good."""
-        return set(np.frombuffer(unpack(saved.marks, self._blobs), "<u8").tolist()) if saved.marks else ()
+        marks = unpack(saved.marks, self._blobs) if saved.marks else None
+        marks = sealing.unseal_object(marks, "marks") if type(marks) is list else marks
+        return set(np.frombuffer(marks, "<u8").tolist()) if marks else ()
+
+    def _process_state_in(self, saved: RankState) -> dict[str, Any]:
+        states: dict[str, Any] = unpack(saved.generators, self._blobs)
+        if sealed := states.get("sealed"):
+            if not (of_files := sealing.unseal_object(sealed, "the loop's files")):
+                sealing.require_old_token("the run has a record of the files that its loop wrote")
+            states |= of_files or {}
+        return states
 
     def _restore(self, saved: RankState, point: Point, with_generators: bool) -> None:
         """The carried state goes first, so that `load_state_dict` finds objects of the saved structure.
@@ -294,7 +304,7 @@ class Tracker:
         elif self._schedulers and self._tracked_wins:
             self._schedulers.follow_unrecorded_edits()
         if with_generators:
-            restore_generators(states := unpack(saved.generators, self._blobs))
+            restore_generators(states := self._process_state_in(saved))
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
             self.files.restore(states.get("files", {}))
@@ -356,6 +366,7 @@ class Tracker:
             return generator_states()
         files: dict[str, Any] = {"logs": self.files.saved_logs(), "files": self.files.digests()}
         files["mapped files"] = self.mapped.saved()
+        files = {"sealed": sealing.seal_object(files, "the loop's files")} if any(files.values()) else {}
         if not self.has_left_loop:  # Equal runs end with equal checkpoints.
             files |= self.files.times()
         return generator_states() | {"settings": self._settings.changes()} | files

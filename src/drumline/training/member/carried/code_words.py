@@ -1,0 +1,24 @@
+"""Which texts a message may show. A dict's key is a name if some code spells it, and else it is data."""
+
+import functools
+import gc
+from types import FunctionType
+
+from drumline.runtime.code_names import nested_code
+
+
+def is_a_name(key: object) -> bool:
+    if not isinstance(key, str | bytes):
+        return True
+    return (key.isdigit() and len(key) < 4) or key in _words()  # PyTorch numbers its layers with texts.
+
+
+@functools.cache
+def _words() -> set[object]:
+    words: set[object] = set()
+    for outer in {each.__code__ for each in gc.get_objects() if type(each) is FunctionType}:
+        for code in nested_code(outer):
+            words.update(code.co_names, code.co_varnames)
+            for each in code.co_consts:
+                words.update(word for word in (each if type(each) is tuple else (each,)) if type(word) is str)
+    return words

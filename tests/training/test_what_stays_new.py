@@ -1,0 +1,93 @@
+"""A value of set-up keeps its new content only on evidence. Its size, or a word in its name, is none."""
+
+import os
+import re
+import threading
+import time
+
+import pytest
+
+import drumline as dl
+from tests.training.test_first_set_up import restarted
+
+pytestmark = pytest.mark.usefixtures("connected")
+DAY_S = 86_400
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_count_that_rose_with_the_printed_generation_comes_back(tmp_path, first):
+    def make(gang):
+        print("generation", gang.generation)
+        version = first + len(list(tmp_path.glob(f"{gang.rank}-*")))
+        (tmp_path / f"{gang.rank}-{version}").touch()
+        return version, gang.generation
+
+    assert restarted(make, f"version {first}") == (f"({first}, 0)", f"({first}, 1)")
+
+
+@pytest.mark.parametrize("days", [-7, 7])
+def test_a_time_that_the_clock_did_not_give_comes_back(days):
+    cutoff = int(time.time()) + days * DAY_S
+    assert restarted(lambda gang: cutoff + gang.step * DAY_S, f"cutoff {days}", int) == (cutoff, cutoff)
+
+
+def resumed(name, make, first, second):
+    """Returns what the loop saw last. `make` gets `first` in the first run."""
+
+    def fit(gang):
+        made = make(given)
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                seen = made
+        return seen
+
+    for epochs, given in enumerate([first, second], 1):  # noqa: B007
+        result = dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1)
+    return result.values[0]
+
+
+def from_variable(name, then=str):
+    def make(value):
+        os.environ[name] = value
+        return then(value)
+
+    return make
+
+
+COLUMNS = "clicked_within_7_days", "revenue_within_7_days"
+EDITS = {
+    "LABEL_KEY": (from_variable("LABEL_KEY"), *COLUMNS),
+    "TOKENIZER_PATH": (from_variable("TOKENIZER_PATH"), *COLUMNS),
+    "secretary": (lambda text: {"secretary": text}, *COLUMNS),
+    "pad_token": (lambda text: {"pad_token": text}, "<pad>", "[PAD]"),
+    "a database": (str, "postgres://ml:made-up@db/clicks", "postgres://ml:made-up@db/orders"),
+    "a number like an address": (int, 2**46, 2**47),
+}
+
+
+@pytest.mark.parametrize("what", EDITS)
+def test_an_edit_is_refused_whatever_it_looks_like(what):
+    with pytest.raises(dl.ResumeError, match=r"changed=\['fit\.made"):
+        resumed(what, *EDITS[what])
+
+
+CREDENTIALS = {
+    "short": from_variable("DB_PASS"),
+    "encoded": from_variable("SIGNING_KEY", str.encode),
+    "a header": from_variable("HF_TOKEN", "Bearer {}".format),
+    "a URL": "postgres://ml:{}@db/clicks".format,
+    "by its own name": lambda text: {"api_key": text},
+}
+
+
+@pytest.mark.parametrize("what", CREDENTIALS)
+def test_a_renewed_credential_stays_new_and_the_program_says_so(what, capfd):
+    assert "pw-2" in repr(resumed(what, CREDENTIALS[what], "pw-1", "pw-2"))
+    assert (
+        re.search(r"goes on with the new .*fit\.made", told := capfd.readouterr().err) and "pw-" not in told
+    )
+
+
+def test_a_threads_id_and_the_programs_own_clock_reading_are_no_edits():
+    first, second = time.time(), time.time()
+    assert resumed("reading", lambda at: (at, threading.get_ident()), first, second)[0] == second
