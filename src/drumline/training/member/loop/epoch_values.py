@@ -34,7 +34,7 @@ class EpochValues:
             return {}, {}
         marks = marks_of(leaves := self._tracker.leaves())
         self._choices = self._chosen()
-        snapshots.marks = [*marks.values(), *self._choices]
+        snapshots.marks = [*marks.values(), *self._choices, *self._rates()]
         snapshots.marks_texts = snapshots.marks_texts or have_texts(leaves)
         snapshots.start_cost_s += monotonic() - began
         return leaves, marks
@@ -48,7 +48,7 @@ class EpochValues:
         is_edited: bool,
     ) -> None:
         """Call after `note`, in the checkpoint's epoch."""
-        saved, first, made, choices = resumption.state, self.saved_marks, {}, {}
+        saved, first, made, choices, rates = resumption.state, self.saved_marks, {}, {}, {}
         if saved.epoch_start and saved.marks and not first and (is_resized or is_edited):
             sealing.refuse_for_old_token("a change in mid-epoch needs the values that the epoch began with")
         if saved.carried and not (first or resumption.saved.artifact.final):
@@ -58,15 +58,24 @@ class EpochValues:
         elif saved.epoch_start and (is_resized or is_edited):
             made = {name: _copy_of(leaves[name]) for name, mark in marks.items() if mark not in first}
             choices = dict(each for mark, each in self._choices.items() if mark not in first)
+            rates = dict(each for mark, each in self._rates().items() if mark not in first)
         elif saved.epoch_start:
             self._snapshots.marks = first  # They describe the values that are now restored.
         self._tracker.restore("batches", True)
+        for mark, (name, _) in self._rates().items():
+            if name in rates and mark in first:
+                self._tracker.tables[name].rate = rates[name]
         if choices:  # Those that the batch loop has not rebound since.
             kept = (name for mark, (name, _) in self._chosen().items() if mark in first)
             self._tracker.carrier.assign({name: choices[name] for name in kept if name in choices})
         if made:
             self._part(leaves, made)
             self._renew(made, is_resized, bool(saved.made))
+
+    def _rates(self) -> dict[int, tuple[str, float]]:
+        """The tables' names and rates, by their marks."""
+        rates = [(name, table.rate) for name, table in self._tracker.tables.items()]
+        return {marks_of({"<rate>": Leaf(repr(each), None)})["<rate>"]: each for each in rates}
 
     def _chosen(self) -> dict[int, tuple[str, Any]]:
         """The variables that hold objects of set-up, by a mark of which one. Leaves name each object once."""

@@ -37,6 +37,7 @@ from drumline.training.old import set_up_record as old_record
 from drumline.training.repeats import some_of
 
 _M_PERTURB = -6
+_SCHEDULE = "schedule"
 
 
 class SetUpCheck:
@@ -66,6 +67,7 @@ class SetUpCheck:
         self._look: dict[str, str] = {}  # Of all that differs.
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
         self._taken: list[Pair] = []  # The named edits.
+        self._first_items: dict[Path, str] = {}  # Of those, the summaries that items of tuples had.
         self._new_arrays: dict[Path, Any] = {}  # Of those, the tracked constants.
         # Lost, and other at every start, by the digests of their names.
         self._unsteady: set[str] = set()
@@ -75,6 +77,7 @@ class SetUpCheck:
         self._settings: dict[str, Any] = {}
         self.told: dict[str, int] = {}  # What set-up has read of `gang.step` and `gang.generation`.
         self._batch_size = resumption.position.batch_size if resumption else None
+        self._rows_in_step = self._first.get("workers", 0) * (self._batch_size or 0)
         self._sizes: dict[str, tuple[str, str]] = {}  # As `Edits` has them.
         self.is_edited = False  # On any rank.
         self.notices: list[str] = []
@@ -144,6 +147,8 @@ class SetUpCheck:
         restored, changed = self._now, {}
         if self._taken or (self._lost and is_last):
             restored = self._record()
+            if self._renew_items(restored):
+                restored = self._record()
             changed = {pair.path: pair for pair in compare(self._now, restored)[0]}
         overruled = [pair for pair in self._taken if not self._applies(pair, changed, restored)]
         if not is_last:
@@ -165,6 +170,18 @@ class SetUpCheck:
         if others := {name: change for name, (now, change) in self._sizes.items() if now != str(size)}:
             raise edits.refusal(others, self._spec.changed)
         self._sizes = {}
+
+    def check_schedules(self, size: int, epoch: int) -> None:
+        """Call after the last restore of a resume with other workers or another batch size."""
+        then, now = self._rows_in_step, self._group.size * size
+        if not self._is_resumed or self._is_replica or then in (0, now) or _SCHEDULE in self._spec.changed:
+            return
+        if self._tracker.has_schedule_of_steps(epoch + 1):
+            raise ResumeError(
+                f"a scheduler counts steps, and a step had {then} rows, and now has {now}, so the schedule "
+                "would cover other rows. Choose the batch size that keeps them or, to go on counting, pass "
+                f"changed={[*self._spec.changed, _SCHEDULE]} to train. The checkpoint is kept"
+            )
 
     def _record(self, keeps_values: bool = False) -> Record:
         carrier, tracker = self._tracker.carrier, self._tracker
@@ -294,6 +311,9 @@ class SetUpCheck:
         if others := [pair for pair in pairs if pair.path not in not_edited]:
             found = edits.judge(others, first, self._now, code.reach_in(self._now), resume)
         self._taken, self._sizes = found.named, found.sizes
+        for pair in self._taken:
+            if pair.first and pair.above and type(self._now.objects[pair.above.now or 0]) is tuple:
+                self._first_items[pair.path] = first.nodes[pair.first].summary
         for pair in filter(self._is_tracked_array, self._taken):
             self._new_arrays[pair.path] = arrays.copy_of(self._now.array_at(pair.now))
         ranks = self._group.all_gather((found.unnamed, bool(found.named)), "epochs")
@@ -351,18 +371,32 @@ class SetUpCheck:
         array = self._now.array_at(pair.now)
         return array is not None and arrays.memory_of(array) in self._tracked_memory
 
+    def _renew_items(self, restored: Record) -> bool:
+        """A loop that changes one item of a tuple saves them all, also an edited one that it left alone."""
+        pairs, partners = compare(self._now, restored)
+        values = (pair for pair in pairs if pair.now and restored.nodes[pair.now].kind == "value")
+        if stale := [
+            p for p in values if restored.nodes[p.now or 0].summary == self._first_items.get(p.path)
+        ]:
+            FirstValues(self._now, restored, partners).put_back(stale)
+            self._tracker.carrier.assign(restored.objects[0])
+        return bool(stale)
+
     def _applies(self, pair: Pair, changed: Mapping[Path, Pair], restored: Record) -> bool:
         """False if the loop had changed that value since. A tracked constant is given its new one again."""
         if late_imports.module_in(pair.path[-1]):  # The restore has imported it.
             return True
-        if not (undone := next((changed[each] for each in _holders(pair) if each in changed), None)):
+        # A tensor's flag and hooks do not change with its numbers.
+        is_of_tensor = pair.above and self._now.array_at(pair.above.now) is not None
+        holders = [pair.path] if is_of_tensor else _holders(pair)
+        if not (undone := next((changed[each] for each in holders if each in changed), None)):
             self._has_edited_value |= pair.now is not None and self._now.nodes[pair.now].kind == "value"
             return True
         if undone.path == pair.path and undone.now and (new := self._new_arrays.get(pair.path)) is not None:
             return arrays.fill(restored.objects[undone.now], new)
         above: Pair | None = pair
         while above and above.path:
-            if above.now and self._tracker.follows_edit_of(self._now.objects[above.now]):
+            if above.now and self._tracker.follows_edit_of(self._now.objects[above.now], pair.path):
                 return True
             above = above.above
         return False

@@ -4,6 +4,7 @@ import contextlib
 import io
 import os
 import pickle
+import re
 import warnings
 import zlib
 from collections import OrderedDict, deque
@@ -32,6 +33,7 @@ TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tel
 MOST_SHOWN = 60
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
+_PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
 _IMMUTABLE = ("value", "link", "fixed")
 
 
@@ -84,11 +86,15 @@ class Pair(NamedTuple):
 
     @property
     def name(self) -> str:
-        """As the user would write it. A global goes by its own name."""
-        words = ".".join(str(step[1] if type(step) is tuple else step) for step in self.path).split(".")
-        if "<globals>" in words[:-1]:
-            words = words[len(words) - words[::-1].index("<globals>") :] or words
-        return ".".join(word for word in words if word not in _UNWRITTEN)
+        return written_name(".".join(str(step[1] if type(step) is tuple else step) for step in self.path))
+
+
+def written_name(dotted_path: str) -> str:
+    """As the user would write it. A global goes by its own name."""
+    words = dotted_path.split(".")
+    if "<globals>" in words[:-1]:
+        words = words[len(words) - words[::-1].index("<globals>") :] or words
+    return ".".join(word for word in words if word not in _UNWRITTEN)
 
 
 def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), room: int = 0) -> Record:
@@ -212,6 +218,7 @@ class _Recorder:
         name = class_name(type(value))
         summary = repr(value) if type(value) is int and abs(value) < 2**256 else summary_of(value)
         summary = summary.replace(self._folder, "").replace(self._folder[:-1] + "'", ".'")
+        summary = _PROGRAMS_COPY.sub("<program>", summary)
         if len(summary) <= MOST_SHOWN and type(value) in (bool, float, int, str, type(None)):
             return Node(name, "value", summary, {}, 0, [value])
         kept = self._pickled(value, is_counted=len(summary) > 4096)

@@ -1,4 +1,4 @@
-"""The rates of tracked optimisers under `init_from`."""
+"""The rates and other settings of tracked optimisers under `init_from`."""
 
 import sys
 from collections.abc import Iterable, Iterator
@@ -10,7 +10,14 @@ from drumline.training.member.state.in_place import children, has_state_dict
 
 Groups = list[dict[str, Any]]
 MOST_DEPTH = 3
-_SCHEDULED = ("lr", "initial_lr", "max_lr", "min_lr", "max_momentum", "base_momentum")
+SCHEDULED = ("lr", "initial_lr", "max_lr", "min_lr", "max_momentum", "base_momentum")
+CYCLED = ("momentum", "betas")  # By a scheduler that has left a `max_momentum`.
+_USUAL = (*CYCLED, "weight_decay", "eps")
+
+
+def settings_of(optimiser: Any) -> tuple[str, ...]:
+    """The keys of its groups that stay set-up's. Other libraries' optimisers keep state there too."""
+    return *SCHEDULED, *(optimiser.defaults if type(optimiser).__module__.startswith("torch.") else _USUAL)
 
 
 class FirstRates:
@@ -20,7 +27,9 @@ class FirstRates:
     A new scheduler would compute its rates from those, so that a cosine would stay at 0.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, keeps_settings: bool) -> None:
+        """A run that began before format 6 kept only the rates."""
+        self._kept = settings_of if keeps_settings else lambda _: SCHEDULED
         self._of_set_up: list[tuple[Any, Groups]] = []
         self._put_aside: list[tuple[Any, Groups]] = []  # The other run's, for a scheduler tracked later.
 
@@ -28,14 +37,15 @@ class FirstRates:
         """Call before they are filled."""
         if torch := sys.modules.get("torch"):
             found = (each for each in _inside(objects) if isinstance(each, torch.optim.Optimizer))
-            self._of_set_up = [(each, _settings(each)) for each in found]
+            self._of_set_up = [(each, _settings(each, self._kept(each))) for each in found]
 
     def settle(self, tracked: Iterable[Any]) -> None:
         """Call after they are filled, with all that is tracked."""
         if not (self._of_set_up or self._put_aside):
             return
         for optimiser, groups in self._of_set_up:
-            self._put_aside.append((optimiser, _settings(optimiser)))
+            is_cycled = any("max_momentum" in group for group in optimiser.param_groups)
+            self._put_aside.append((optimiser, _settings(optimiser, SCHEDULED + CYCLED * is_cycled)))
             _set(optimiser, groups)
         torch = sys.modules["torch"]
         others = (
@@ -53,6 +63,9 @@ class FirstRates:
         }
         for optimiser, groups in self._put_aside:
             if id(optimiser) in scheduled:
+                for group, theirs in zip(optimiser.param_groups, groups, strict=False):
+                    if "betas" in theirs:  # Only the first is cycled.
+                        theirs["betas"] = theirs["betas"][0], *group["betas"][1:]
                 _set(optimiser, groups)
         self._of_set_up = []
         self._put_aside = [each for each in self._put_aside if id(each[0]) not in scheduled]
@@ -65,13 +78,12 @@ def _inside(objects: Iterable[Any], depth: int = 0) -> Iterator[Any]:
             yield from _inside(children(each).values(), depth + 1)
 
 
-def _settings(optimiser: Any) -> Groups:
-    """What schedulers set or keep there. Some optimisers keep their state in a group too."""
-    return [{name: group[name] for name in _SCHEDULED if name in group} for group in optimiser.param_groups]
+def _settings(optimiser: Any, names: tuple[str, ...]) -> Groups:
+    return [{name: group[name] for name in names if name in group} for group in optimiser.param_groups]
 
 
 def _set(optimiser: Any, groups: Groups) -> None:
     for group, settings in zip(optimiser.param_groups, groups, strict=False):
-        for name in _SCHEDULED:
+        for name in SCHEDULED:
             group.pop(name, None)
         group.update(settings)

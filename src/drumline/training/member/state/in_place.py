@@ -147,4 +147,4 @@ def is_array(obj: object) -> bool:
 
 
 def is_torch(obj: object, kind: str) -> bool:
-    return "torch" in sys.modules and isinstance(obj, getattr(sys.modules["torch"], kind))
+    return "torch" in sys.modules and isinstance(obj, operator.attrgetter(kind)(sys.modules["torch"]))

@@ -10,11 +10,12 @@ import numpy as np
 
 from drumline.errors import GangFailedError
 from drumline.runtime.ownership import is_users
+from drumline.training.member.carried.arrays import memory_of
 from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 from drumline.training.member.carried.marks import marks_below
-from drumline.training.member.state.in_place import has_state_dict, is_array
+from drumline.training.member.state.in_place import has_state_dict, is_array, is_torch
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
@@ -48,10 +49,12 @@ class Holders:
 
     def current(self, last: object, tracked: Collection[int]) -> Any:
         """Return what stands in the object's place, or else `last`. `tracked` has the ids of all."""
-        held = [(key, read().get(key)) for read, key in self._places]
+        held = [(key, self._unwrapped(read().get(key))) for read, key in self._places]
         if held and all(value is self.first for _, value in held):
             return self.first
         alike = {id(value): (key, value) for key, value in held if self._is_alike(value)}
+        if has_state_dict(self.first) and (self._is_named or not alike):  # It may be of another class now.
+            alike = {id(value): (key, value) for key, value in held if has_state_dict(value)}
         if self._is_named:
             return self._namesake([value for _, value in alike.values()], last)
         # A variable that holds another tracked object is a loop's, which merely passed over this one.
@@ -78,6 +81,17 @@ class Holders:
         if is_array(self.first) and not isinstance(self.first, np.ndarray):
             return sys.modules["torch"].as_tensor(obj)
         return obj
+
+    def _unwrapped(self, value: Any) -> Any:
+        """A wrapper with no numbers of its own, as from DDP or `torch.compile`, stands for what it wraps."""
+        if type(value) is type(self.first) or not (has_state_dict(value) and has_state_dict(self.first)):
+            return value
+        if not is_torch(value, "nn.Module"):
+            return self.first if id(self.first) in map(id, contents(value, "attributes").values()) else value
+        if list(value._modules) in (["module"], ["_orig_mod"]) and not (value._parameters or value._buffers):
+            return self._unwrapped(*value._modules.values())
+        own, first = ({memory_of(array) for _, array in numbers_in(each)} for each in (value, self.first))
+        return self.first if own <= first else value
 
     def _is_alike(self, value: Any) -> bool:
         """Arithmetic makes a scalar of an array with no dimensions, and a tensor of a parameter."""

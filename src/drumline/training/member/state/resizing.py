@@ -6,15 +6,20 @@ from typing import Any
 
 import numpy as np
 
+from drumline.errors import ResumeError
+from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states
+from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.determinism.polars_seeds import polars_state, set_polars_state
+from drumline.training.member.set_up.edits import is_among
+from drumline.training.member.set_up.record import written_name
 from drumline.training.member.state.tracking import Tracker
-from drumline.training.messages import Resumption
+from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
 
 POLARS = "polars.random"
@@ -28,9 +33,12 @@ class Resizer:
     """
 
     def __init__(
-        self, resumption: Resumption, group: CollectiveGroup, tracker: Tracker, tell: Callable[[str], None]
+        self, launch: Launch, group: CollectiveGroup, tracker: Tracker, tell: Callable[[str], None]
     ) -> None:
-        self._resumption, self._group, self._tracker, self._tell = resumption, group, tracker, tell
+        assert launch.resumption
+        self._resumption, self._group, self._tracker, self._tell = launch.resumption, group, tracker, tell
+        self._changed = launch.spec.changed
+        self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
 
     def restore(self, state: RankState, restore: Callable[[RankState], None]) -> None:
         """A collective call. `state` is the checkpoint's, or that of its epoch's start."""
@@ -54,7 +62,29 @@ class Resizer:
             entropy = np.random.SeedSequence([seeds[name], group.rank])
             _reseed(name, leaves[name].value, int(entropy.generate_state(1)[0]))
         if is_last and (copied := own - seeds.keys()):
-            self._tell(f"has another size, so every rank goes on with rank 0's {some_of(copied)}")
+            self._check_named(copied, leaves)
+            self._tell(
+                f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
+            )
+
+    def _check_named(self, copied: set[str], leaves: dict[str, Leaf]) -> None:
+        """What a trainer logs needs no naming. Nor do batch norm's averages, which DDP takes from rank 0."""
+        calls = self._tracker.carrier.labelled_calls().items()
+        spared = [label for label, call in calls if not is_users(call.frame.f_globals.get("__name__"))]
+        of_trainer = any(
+            call.frame.f_globals.get("__name__", "").startswith("drumline.") for _, call in calls
+        )
+        libraries = ("torch.nn.modules.batchnorm", *["torchmetrics"] * of_trainer)
+        spared += [name for name, leaf in leaves.items() if type(leaf.value).__module__.startswith(libraries)]
+        own = (name for name in copied if not f"{name}.".startswith(tuple(f"{each}." for each in spared)))
+        names = sorted({_shown(name) for name in own if not is_among(written_name(name), self._changed)})
+        if names and self._is_resumed:
+            raise ResumeError(
+                f"each rank had its own {some_of(names)}, and with other workers all would get rank 0's, so "
+                f"a sum over the ranks would be wrong. To go on all the same, pass "
+                f"changed={[*self._changed, *names]} to train. Or keep the number of workers, with "
+                "min_workers if there are fewer slots. The checkpoint is kept"
+            )
 
     def _seeds(self) -> Marks:
         leaves = self._leaves().items()
@@ -63,6 +93,12 @@ class Resizer:
     def _leaves(self) -> dict[str, Leaf]:
         polars = {POLARS: Leaf(repr(state), None)} if (state := polars_state()) else {}
         return self._tracker.leaves() | leaves_of({}, global_generators()) | polars
+
+
+def _shown(name: str) -> str:
+    """Of the variable that holds it."""
+    first, *rest = written_name(name).split(".")[:2]
+    return ".".join([first, *filter(is_a_name, rest)])
 
 
 def _differing(one: Marks, other: Marks) -> set[str]:

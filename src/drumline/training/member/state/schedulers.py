@@ -18,6 +18,7 @@ from drumline.errors import ResumeError
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.carried.marks import marks_below
+from drumline.training.member.state.first_rates import CYCLED, SCHEDULED
 
 Path = tuple[Hashable, ...]
 # The attributes of a scheduler and of those inside it, and then its optimiser's groups.
@@ -48,10 +49,16 @@ class Schedulers:
             if _functions_in(baseline.nodes[key].obj)
         }
 
-    def follows(self, obj: object) -> bool:
-        """Say whether it is one of the schedulers, or the optimiser of one."""
+    def follows(self, obj: object, path: Path) -> bool:
+        """Say whether it is one of the schedulers, or an optimiser in which one sets what `path` leads to."""
         found = (each for key in self._first for each in _family(self._baseline.nodes[key].obj))
-        return any(obj is each or obj is getattr(each, "optimizer", None) for each in found)
+        is_set = any(step in path[-2:] for step in SCHEDULED + CYCLED)
+        return any(obj is each or (is_set and obj is getattr(each, "optimizer", None)) for each in found)
+
+    def most_steps(self) -> int:
+        """Of any scheduler, since set-up."""
+        nodes = self._baseline.nodes
+        return max((_steps_since(nodes[key].obj, first) for key, first in self._first.items()), default=0)
 
     def follow_edits(self, saved: dict[Path, State], lambdas: dict[Path, list[int]]) -> None:
         """Call after each restore, with the checkpoint's `first` and `lambdas`."""

@@ -28,15 +28,14 @@ def constants_in(state: Any) -> Constants:
 
 
 def figures_in(state: Any) -> Constants:
-    """The floats, apart from readings of the clock."""
-    floats = {
-        path: each for path, each in constants_in(state).items() if isinstance(each, float | np.floating)
-    }
-    return {
-        path: each
-        for path, each in floats.items()
-        if not (0 <= time.time() - each < 86_400 or 0 <= time.monotonic() - each < 1)
-    }
+    """The constants, apart from readings of the clock."""
+    return {path: each for path, each in constants_in(state).items() if not _is_a_time(each)}
+
+
+def _is_a_time(value: Any) -> bool:
+    if type(value) is float and 0 <= time.monotonic() - value < 1:
+        return True
+    return type(value) in (int, float, np.float64) and time.time() - 86_400 < value <= time.time()
 
 
 def renew(saved: Any, then: Constants, now: Constants) -> list[Path]:

@@ -60,6 +60,7 @@ class Tracker:
         # After a change of size it wraps each restore: see `resizing`.
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
         self.restore_tables: Callable[[Moment], None] = lambda _: None
+        self.tables: Mapping[str, Any] = {}
         if saved and (origin := saved.origin):
             own = {digest: (blobs or {})[digest] for digest in origin.digests()}
             initial = InitialState(origin.run, origin.tracked, origin.anchors, own)
@@ -78,9 +79,11 @@ class Tracker:
         self._old_set_up = unpack(saved.set_up, blobs or {}) if saved and saved.set_up else {}
         self._first_set_up = FirstSetUp() if self._old_set_up.get("assignments") else None
         self._figures: dict[str, warm_start.Digests] = {}  # Of arrays, before `init_from` fills any.
-        self._rates = FirstRates()
+        self._rates = FirstRates(keeps_settings=self.began_in >= 6)
         self.renewed: set[str] = set()  # Those that a resume took from set-up, though they were saved.
-        self._given: dict[str, tracked_constants.Constants] = {}  # The floats, before `init_from` fills any.
+        self._given: dict[
+            str, tracked_constants.Constants
+        ] = {}  # Plain values, before `init_from` fills any.
         self._shapes: dict[str, dict[str, str]] = {}  # Of set-up's arrays, by tracked name and path.
         self._anchors: dict[tuple[str, Point], in_place.Anchors] = {}
         self._holders: dict[str, Holders] = {}
@@ -143,9 +146,8 @@ class Tracker:
             if self._has_looped and self.objects.get(name) is not obj:
                 self.carrier.late[name] = obj
             self._follow(name, obj)
-            if name in new and isinstance(obj, dict | list) and not self._has_looped:
-                self._given[name] = tracked_constants.figures_in(obj)
-            if name in new and not (self._has_looped or in_place.has_state_dict(obj)):
+            if name in new and not (self._has_looped or at_once):
+                self._given[name] = warm_start.given_to(obj)
                 self._figures[name] = warm_start.digests_of_figures(obj)
             if not self._has_looped:
                 self._note_shapes(name, dict(arrays_in(in_place.state_of(obj))))
@@ -260,8 +262,11 @@ class Tracker:
         tracked = self._saved.tracked if self._saved else {}
         return list(_arrays_in({name: unpack(each, self._blobs) for name, each in tracked.items()}).values())
 
-    def follows_edit_of(self, obj: object) -> bool:
-        return bool(self._schedulers and self._schedulers.follows(obj))
+    def follows_edit_of(self, obj: object, path: Path) -> bool:
+        return bool(self._schedulers and self._schedulers.follows(obj, path))
+
+    def has_schedule_of_steps(self, epochs: int) -> bool:
+        return bool(self._schedulers and self._schedulers.most_steps() > epochs)
 
     def marks_in(self, saved: RankState) -> Collection[int]:
         """Call before the checkpoint has been restored for good."""

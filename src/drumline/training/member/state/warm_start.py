@@ -16,11 +16,12 @@ from drumline.data.api import Scaler, Vocabulary
 from drumline.data.codes import begins_with, column_of
 from drumline.errors import ResumeError
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.member.carried.arrays import Path, arrays_in
+from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
 from drumline.training.member.carried.digests import array_digest
 from drumline.training.member.carried.kinds import PLAIN, kind_of
+from drumline.training.member.state.first_rates import settings_of
 from drumline.training.member.state.in_place import children, has_state_dict, is_array, is_torch, state_of
-from drumline.training.member.state.tracked_constants import Constants, constants_in
+from drumline.training.member.state.tracked_constants import Constants, constants_in, figures_in
 from drumline.training.messages import InitialState
 from drumline.training.repeats import some_of
 
@@ -74,7 +75,7 @@ def with_own(initial: InitialState, names: Iterable[str], per_rank: set[str], wo
 
 
 def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: str) -> None:
-    """A float that the other run never changed may have shaped its rows, as a mean does, or be a weight."""
+    """A value that the other run never changed may have shaped its rows, as a mean does, or be a weight."""
     ended = constants_in(saved)
     for path, first in then.items():
         if repr(ended.get(path)) == repr(first) and repr(now.get(path, first)) != repr(first):
@@ -85,23 +86,36 @@ def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: s
             )
 
 
+def given_to(obj: Any) -> Constants:
+    """Its plain values, apart from those that an optimiser keeps anyway."""
+    kept = settings_of(obj) if _is_optimizer(obj) else ()
+    found = figures_in(state_of(obj)).items()
+    return {path: each for path, each in found if not (kept and path[2:] and path[2] in (*kept, "params"))}
+
+
 def digests_of_figures(obj: Any) -> Digests:
-    """Of NumPy's arrays of floats. One that repeats a single number only waits to be filled."""
+    """Of arrays of numbers, but not of a module's parameters, which set-up fills only for a cold start."""
+    parameters = obj.parameters() if is_torch(obj, "nn.Module") else ()
+    weights = {memory_of(each) for each in parameters if kind_of(each) == "array"}
     return {
         path: array_digest(each)
-        for path, each in arrays_in(obj)
-        if isinstance(each, np.ndarray) and each.dtype.kind == "f" and _has_figures(each)
+        for path, each in arrays_in(state_of(obj))
+        if memory_of(each) not in weights and _has_figures(each)
     }
 
 
-def _has_figures(array: np.ndarray) -> bool:
-    return bool(array.min() != array.max() if array.size > 1 else array.any())
+def _has_figures(array: Any) -> bool:
+    """One that repeats a single number only waits to be filled."""
+    if array.dtype.kind not in "biufc" if isinstance(array, np.ndarray) else not is_dense(array):
+        return False
+    flat = array.reshape(-1)
+    return bool((flat != (flat[0] if len(flat) > 1 else 0)).any())
 
 
 def check_arrays(name: str, saved: Any, then: Digests, now: Digests, run: str) -> None:
     """As `check_figures`."""
-    for path, ended in digests_of_figures(saved).items() if then != now else ():
-        if then.get(path) == ended != now.get(path, ended):
+    for path, ended in arrays_in(saved):
+        if path in then and now.get(path, then[path]) != then[path] == array_digest(ended):
             raise ResumeError(
                 f"init_from would replace the tracked {'.'.join(map(str, (name, *path)))} with other "
                 f"numbers, which run {run} never changed. To keep this run's, set them after the call to "

@@ -41,7 +41,7 @@ class TableStates:
         self._moment: Moment | None = "origin"  # The one that the function is at.
         self._end: dict[str, TableState] = {}
         self._end_blobs: dict[str, Blob] = {}
-        tracker.restore_tables, snapshots.tables = self._restore, self
+        tracker.restore_tables, tracker.tables, snapshots.tables = self._restore, self.tables, self
 
     def add(self, table: Table) -> None:
         self.tables[name := table.name] = table
@@ -73,6 +73,10 @@ class TableStates:
                 self._refuse(
                     f"the table {name!r} had {saved.optimiser}, and now has {now}. To go on with that, pass "
                     f"changed={[*self._changed, name]} to train. For a schedule, set table.rate in the loop"
+                )
+            if saved.optimiser != now and saved.rate is not None:
+                self._snapshots.tell(
+                    f"keeps the saved rate of the table {name!r}, which its loop has changed"
                 )
         if (initial := self._initial) and self._earlier["origin"]:
             growth = self._link.guarded(warm_start.growth_of, self._tracker.objects, initial)
