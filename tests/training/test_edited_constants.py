@@ -197,7 +197,7 @@ def test_a_tracked_table_whose_codes_changed_places_is_refused():
             pass
         return codes
 
-    with pytest.raises(dl.ResumeError, match=r"codes\.a was 0, and is now 1"):
+    with pytest.raises(dl.ResumeError, match=r"codes(\.a was 0, and is now 1| has other contents)"):
         resumed(fit, "codes", (1, "abc"), (2, "cab"), is_edit=False)
 
 

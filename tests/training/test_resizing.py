@@ -31,10 +31,11 @@ def stop_once_saved(gang, name, step):
             pass
 
 
-def train(fit, name, workers, data=None, **options):
+def train(fit, name, workers, data=None, own=(), **options):
+    """`own` names the variables that differ by rank."""
     rows = data or dl.range(ROWS, blocks=7)
     if options.get("resume"):
-        options.setdefault("changed", ["workers", "batch_size", "stop", "at_step"])
+        options.setdefault("changed", ["workers", "batch_size", "stop", "at_step", *own])
     return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
 
 
@@ -110,7 +111,9 @@ def with_scratch(name, stop):
 
 def test_scratch_values_and_generators_are_no_obstacle():
     stopped(with_scratch("scratch", 4), "scratch", 2)
-    values = train(with_scratch("scratch", None), "scratch", 4, resume=True).values
+    values = train(
+        with_scratch("scratch", None), "scratch", 4, resume=True, own=["cache", "gradient", "first"]
+    ).values
     assert [value[:2] for value in values] == [([ROWS, sum(range(ROWS))], rank) for rank in range(4)]
     draws = [number for step in values[0][2] for rank in step for number in rank]
     assert len(set(draws)) == len(draws)
@@ -175,7 +178,7 @@ def test_a_pytorch_model_goes_on_with_more_workers(name):
         return fit
 
     stopped(make(4), name, 2)
-    result = train(make(None), name, 3, resume=True)
+    result = train(make(None), name, 3, resume=True, own=["loss"])
     assert result.values == [(result.values[0][0], result.steps)] * 3
 
 

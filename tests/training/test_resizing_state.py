@@ -39,7 +39,8 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
         return history, int(best["1.num_batches_tracked"]), spent_s > 0
 
     stopped(partial(fit, stop=9), "running", 3)
-    assert train(fit, "running", 2, resume=True).values == [
+    own = "best", "history", "last", "running", "spent_s"
+    assert train(fit, "running", 2, resume=True, own=own).values == [
         ([1, 1], 7, True),
         ([1, pytest.approx(1.8)], 7, True),
     ]
@@ -64,7 +65,7 @@ def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
 
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=7), name, before)
-    result = train(fit, name, after, resume=True)
+    result = train(fit, name, after, resume=True, own=["best", "log", "steps"])
     first_epoch = -(-ROWS // (40 * before))
     assert result.values[0] == (first_epoch, list(range(result.steps)))
 
@@ -85,7 +86,7 @@ def test_what_the_loop_changed_is_rank_0s_and_what_was_made_for_the_rank_is_its_
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=3), name, before)
     expected = [(rank, f"{rank} of {after}", 3, 30, None if rank else [0, 1, 2]) for rank in range(after)]
-    assert train(fit, name, after, resume=True).values == expected
+    assert train(fit, name, after, resume=True, own=["count", "sums"]).values == expected
 
 
 @pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3), (2, 4)])
@@ -106,7 +107,7 @@ def test_generators_that_differ_get_new_seeds_and_shared_ones_stay_shared(before
 
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=3), name, before)
-    values = train(fit, name, after, resume=True).values
+    values = train(fit, name, after, resume=True, own=["draws"]).values
     expected = np.random.default_rng(5).random(3 + len(values[0]))[3:].tolist()
     assert [[step[0] for step in draws] for draws in values] == [expected] * after
     for ranks in zip(*values, strict=True):
@@ -252,5 +253,9 @@ def test_only_what_is_taken_from_rank_0_is_named(capsys):
         return is_first, of_epochs
 
     stopped(partial(fit, stop=7), "named", 2)
-    assert train(fit, "named", 3, resume=True).values == [(True, 9), (False, 7), (False, 7)]
+    assert train(fit, "named", 3, resume=True, own=["of_epochs", "of_steps"]).values == [
+        (True, 9),
+        (False, 7),
+        (False, 7),
+    ]
     assert "goes on with rank 0's fit.of_epochs, fit.of_steps\n" in capsys.readouterr().err

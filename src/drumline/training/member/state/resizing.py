@@ -37,6 +37,7 @@ class Resizer:
     ) -> None:
         assert launch.resumption
         self._resumption, self._group, self._tracker, self._tell = launch.resumption, group, tracker, tell
+        self._apart: set[str] = set()  # What the loop has made different on the two old ranks.
         self._changed = launch.spec.changed
         self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
 
@@ -46,22 +47,23 @@ class Resizer:
         made = self._seeds()
         own = _differing(made, group.broadcast(made))
         if other := self._resumption.other:
-            fresh = marks_of(self._leaves())
             restore(other if is_last or not other.epoch_start else other.epoch_start.state)
             others = marks_of(self._leaves())
         restore(state)
         if other:
-            saved = marks_of(self._leaves())
-            # What the epoch made above its batch loop, and has kept since, is about to get its new value.
-            above = self._tracker.marks_in(state) if is_last else ()
-            renewed = {name for name in _differing(fresh, saved) if saved[name] in above}
-            own |= _differing(others, saved) - (renewed - self._seeds().keys())
+            apart = _differing(others, saved := marks_of(self._leaves()))
+            own |= apart
+            if is_last and state.epoch_start:  # What the epoch made above its batch loop is made anew.
+                first, of_other = self._tracker.marks_in(state), self._tracker.marks_in(other)
+                kept = {name for name in apart if saved[name] in first and others[name] in of_other}
+                apart -= kept - self._apart
+            self._apart = apart
         own, leaves = set().union(*group.all_gather(own)), self._leaves()
         seeds = self._seeds()
         for name in sorted(own & seeds.keys()) if group.rank else ():
             entropy = np.random.SeedSequence([seeds[name], group.rank])
             _reseed(name, leaves[name].value, int(entropy.generate_state(1)[0]))
-        if is_last and (copied := own - seeds.keys()):
+        if is_last and (copied := set().union(*group.all_gather(self._apart)) - seeds.keys()):
             self._check_named(copied, leaves)
             self._tell(
                 f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
