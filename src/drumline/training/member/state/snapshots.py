@@ -213,6 +213,7 @@ class Snapshots:
         began = time.monotonic()
         self.serial += 1
         state, blobs = self._capture(position, rows, value)
+        self._tracker.files.sync(self._tracker.mapped.written)
         now = self.tables.now(of_tables := dict[str, memoryview]())
         state, blobs = replace(state, tables=state.tables | now), {**blobs, **of_tables}
         if value is not NO_VALUE:

@@ -1,0 +1,73 @@
+"""Wrong results and leaks of saved state that are listed as known issues."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+from tests.training.test_open_bugs import known, train
+
+pytestmark = pytest.mark.usefixtures("connected")
+OR_STOPPED = contextlib.suppress(dl.ResumeError, dl.GangFailedError)
+
+
+@known("a test of a path is not seen, and a cache of lost steps looks the same")
+def test_a_marker_of_a_lost_step_does_not_skip_its_work(tmp_path):
+    def fit(gang):
+        done = 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "marker", 4, at=6)
+                if gang.step == 5 and not (tmp_path / "done").exists():
+                    done += 1
+                    (tmp_path / "done").touch()
+        return done
+
+    with OR_STOPPED:
+        assert train(fit, "marker", 1) == [1]
+
+
+@known("only the first repeated step is checked")
+def test_a_lost_step_is_not_added_twice_to_a_mapped_file(tmp_path):
+    np.save(tmp_path / "sum.npy", np.zeros(1))
+
+    def fit(gang):
+        total = np.load(tmp_path / "sum.npy", mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "mapped", 4, at=6)
+                total += gang.step == 5
+        return float(total[0])
+
+    with OR_STOPPED:
+        assert train(fit, "mapped", 1) == [1]
+
+
+@known("a count that is equal on all ranks looks like a shared one")
+def test_other_workers_keep_a_sum_of_equal_counts():
+    def fit(gang, epochs):
+        rows = 0
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                rows += len(batch["id"])
+        return sum(gang.all_gather(rows))
+
+    train(lambda gang: fit(gang, 1), "counts")
+    with OR_STOPPED:
+        assert train(lambda gang: fit(gang, 2), "counts", 1, resume=True, changed=["workers"]) == [240]
+
+
+@known("it looks like the name of a log of this generation")
+def test_a_text_whose_number_rose_with_the_printed_generation_comes_back(tmp_path):
+    def fit(gang):
+        print(gang.generation)
+        (tmp_path / (version := f"v{len(list(tmp_path.iterdir()))}")).touch()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "version", 4)
+        return version
+
+    with OR_STOPPED:
+        assert train(fit, "version", 1) == ["v0"]
