@@ -71,3 +71,16 @@ def test_a_text_whose_number_rose_with_the_printed_generation_comes_back(tmp_pat
 
     with OR_STOPPED:
         assert train(fit, "version", 1) == ["v0"]
+
+
+@known("only PyTorch's schedulers are known to count steps")
+def test_a_schedule_by_hand_ends_with_a_resized_run():
+    def fit(gang, epochs):
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                rate = 1 - (gang.step + 1) / 12
+        return rate
+
+    train(lambda gang: fit(gang, 1), "by hand")
+    with OR_STOPPED:
+        assert train(lambda gang: fit(gang, 2), "by hand", 1, resume=True, changed=["workers"]) == [0]
