@@ -59,7 +59,7 @@ def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_c
     wait_for(lambda: list(backup.glob("completed/r3.*.generation0.*")), "a copy of the running run")
     lose(old)
 
-    new = make_cluster(up=False)
+    new = make_cluster(up=False).with_token_of(old)
     assert "holds 3 runs" in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}").stdout
     assert new.cli("checkpoints", "list").stdout.count("the backup") == 3
     assert new.run(LOAD, "monday").stdout == "r1 finished\n"

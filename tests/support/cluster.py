@@ -47,6 +47,12 @@ class Cluster:
         self.cli("up", *(f"--{name}={value}" for name, value in options.items()))
         return self
 
+    def with_token_of(self, other):
+        """Before the first start, as the manual says for a rebuilt cluster."""
+        self.dir.mkdir(mode=0o700, exist_ok=True)
+        shutil.copy(other.dir / "token", self.dir)
+        return self
+
     def down(self):
         starts = {self._start_of(file.stem) for file in self.dir.glob("run/*.pid")}
         self.cli("down")

@@ -2,7 +2,8 @@
 
 import functools
 import gc
-from types import FunctionType
+import sys
+from types import FunctionType, ModuleType
 
 from drumline.runtime.code_names import nested_code
 
@@ -16,9 +17,16 @@ def is_a_name(key: object) -> bool:
 @functools.cache
 def _words() -> set[object]:
     words: set[object] = set()
-    for outer in {each.__code__ for each in gc.get_objects() if type(each) is FunctionType}:
+    # The collector does not list the libraries that were imported before this process was forked.
+    named = [each for one in list(sys.modules.values()) if type(one) is ModuleType for each in _in(one)]
+    named += [each for cls in named if issubclass(type(cls), type) for each in _in(cls)]
+    for outer in {each.__code__ for each in (*gc.get_objects(), *named) if type(each) is FunctionType}:
         for code in nested_code(outer):
             words.update(code.co_names, code.co_varnames)
             for each in code.co_consts:
                 words.update(word for word in (each if type(each) is tuple else (each,)) if type(word) is str)
     return words
+
+
+def _in(namespace: object) -> list[object]:
+    return list(vars(namespace).values())

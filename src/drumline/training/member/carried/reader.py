@@ -47,6 +47,15 @@ from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.state import in_place
 
 
+class _WithTexts(pickle.Unpickler):
+    def __init__(self, data: bytes, texts: list[Any]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._texts = texts
+
+    def persistent_load(self, pid: Any) -> Any:
+        return self._texts[pid]
+
+
 class ChangeReader(StoredUnpickler):
     """Serves one restore."""
 
@@ -63,10 +72,7 @@ class ChangeReader(StoredUnpickler):
         self._frames, self._keep = frames, keep
         streams = dict(streams)
         self._texts = baseline.texts.open_table(streams.pop(TABLE)) if TABLE in streams else []
-        self._placed = {}
-        if OVERLAPS in streams:
-            super().__init__(io.BytesIO(streams.pop(OVERLAPS)))
-            self._placed = self.load()
+        self._placed = _WithTexts(streams.pop(OVERLAPS), self._texts).load() if OVERLAPS in streams else {}
         self._blocks: dict[int, Any] = {}
         super().__init__(io.BytesIO(b"".join(streams.values())))
         self._baseline, self._entries, self._data, self._epoch_at = baseline, len(streams), data, epoch_at

@@ -17,7 +17,7 @@ from drumline.runtime.serialization import ModulePickler
 from drumline.training.member.carried.kinds import contents, extras, kind_of
 from drumline.training.member.state import sealing
 
-TEXTS = frozenset({str, bytes, bytearray, pickle.PickleBuffer})
+TEXTS = frozenset({str, bytes, pickle.PickleBuffer})
 _LABEL, _OLD_LABEL = "the texts of the loop", "a text of set-up"
 _NUMBERS = (Number, NoneType, range, np.bool_, np.dtype, np.datetime64)
 _TIMES = (datetime.date, datetime.time, datetime.timedelta)

@@ -245,6 +245,8 @@ class ChangeWriter(ModulePickler):
             return "path", node.path if self._texts.has_any(node.path) else self._table.public_pickle(
                 node.path
             )
+        if type(obj) is bytearray:
+            return self._table.number_of(obj)
         if id(obj) in self._managed and not is_exempt(obj):
             self._obstruct(self._name, "an object that a `with` block around the loop also holds, which")
         if type(obj) in (dict, defaultdict, set) and id(obj) not in self._numbered:
