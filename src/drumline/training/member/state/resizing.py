@@ -46,7 +46,9 @@ class Resizer:
         group, is_last = self._group, state is self._resumption.state
         made = self._seeds()
         own = _differing(made, group.broadcast(made))
+        renewed: set[str] = set()
         if other := self._resumption.other:
+            fresh = marks_of(self._leaves())
             restore(other if is_last or not other.epoch_start else other.epoch_start.state)
             others = marks_of(self._leaves())
         restore(state)
@@ -57,13 +59,17 @@ class Resizer:
                 first, of_other = self._tracker.marks_in(state), self._tracker.marks_in(other)
                 kept = {name for name in apart if saved[name] in first and others[name] in of_other}
                 apart -= kept - self._apart
+                renewed = kept & _differing(fresh, saved)
             self._apart = apart
         own, leaves = set().union(*group.all_gather(own)), self._leaves()
         seeds = self._seeds()
         for name in sorted(own & seeds.keys()) if group.rank else ():
             entropy = np.random.SeedSequence([seeds[name], group.rank])
             _reseed(name, leaves[name].value, int(entropy.generate_state(1)[0]))
-        if is_last and (copied := set().union(*group.all_gather(self._apart)) - seeds.keys()):
+        apart, renewed = (
+            set().union(*each) for each in zip(*group.all_gather((self._apart, renewed)), strict=True)
+        )
+        if is_last and (copied := apart - renewed - seeds.keys()):
             self._check_named(copied, leaves)
             self._tell(
                 f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
