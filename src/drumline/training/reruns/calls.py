@@ -320,7 +320,8 @@ class _Call:
         """Of the runs that have held that slot. A resume goes on from an unfinished one, with its files."""
         earlier = {each.run for each in self._matcher.line.entries if each.slot == entry.slot}
         found: dict[str, Leftover] = {}
-        for each in self._runs.earlier:
+        earlier |= {each.call.run or "" for each in self._matcher.gone}
+        for each in [*self._matcher.gone, *self._runs.earlier]:
             is_undone = each.call.state == "finished" or not self._call.present.spec.resume
             if each.call.run in earlier and each is not stored and is_undone:
                 for path, left in self._leftovers(each).items():

@@ -16,6 +16,7 @@ _LAST_WRITE_S = 30.0  # For so long after its job's end, a member that has not h
 def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Leftover]:
     """The files that a run wrote, and that are as it or a later one left them, on whichever host."""
     later = [old, *(each for each in stored_runs_of(log).earlier if log.is_unclaimed(each.call.index))]
+    later += (each for each in stored_runs_of(log).gone if each.call.index > old.call.index)
     uses, contents, found = old.uses, old.contents(log), dict[str, Leftover]()
     ended = end_after(log, old.note.taken_at) if old.precedes_retry else attempt_began
     until = min(ended + files.CLOCK_LAG_S, attempt_began)

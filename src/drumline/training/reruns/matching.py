@@ -18,6 +18,7 @@ from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import change_in
 from drumline.training.old.notes import OldNote
+from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunners
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
 from drumline.training.reruns.values import Difference, renamed
@@ -41,6 +42,7 @@ class Matcher:
         self.line = self._names.timeline(call.name)
         self.reason = ""  # Why the run that it is most like will not do.
         self.passed: Stored | None = None  # An unfinished one from which it differs only in a value.
+        self.gone = gone_forerunners(log, call, here)
         named = [each for each in self._runs.earlier if self._is_named_alike(each)]
         compared = (self._compare(each) for each in named if log.is_unclaimed(each.call.index))
         self._alike = [each for each in compared if each]
@@ -237,12 +239,13 @@ class Matcher:
     def check_inputs(self) -> None:
         """The program may have saved a run's result over that run's input."""
         began_at = self._call.interval.start
+        check_is_no_next_round(self.gone, self._call, self._here)
         alike = [each.stored for each in self._alike if each.difference < Difference.OTHER]
         here = self.line.counterpart(self._here)
         placed = (each for each in self._runs.earlier if here and each.call.run == here.run)
         # The oldest releases noted too little for a finished run to be alike.
         edited = [each for each in placed if each.precedes_retry or isinstance(each.note, OldNote)]
-        for stored in (each for each in [*alike, *edited] if not each.is_open):
+        for stored in (each for each in [*alike, *edited, *self.gone] if not each.is_open):
             ended_at = stored.note.ended_at or time.time()
             until = min(began_at, last_end()) if stored.precedes_retry else began_at
             for name in files.changed({name: each for name, each in stored.uses.inputs.items() if each}):

@@ -1,0 +1,48 @@
+"""A run that takes the place of one whose checkpoint has gone does not start from that one's files."""
+
+import shutil
+
+import pytest
+
+NIGHT = """
+    import sys
+    from pathlib import Path
+    import numpy as np
+    import drumline as dl
+
+    path, name, saver = Path(sys.argv[1]), sys.argv[2] or None, sys.argv[3]
+
+    def fit(gang):
+        gang.track(w=(w := np.array([float(path.read_text())])))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                w += 1
+        if saver == "run":
+            path.write_text(str(w[0]))
+        return w[0]
+
+    for round in range(2 if saver == "run" else 1):
+        result = dl.train(fit, dl.range(100), workers=1, name=name)
+    if saver == "program":
+        path.write_text(str(result.values[0]))
+    sys.exit(3)
+"""
+
+
+@pytest.mark.parametrize("saver", ["run", "program"])
+@pytest.mark.parametrize("loss", ["deleted", "unnamed, on a new cluster"])
+def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluster, tmp_path, loss, saver):
+    cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
+    (model := tmp_path / "model.txt").write_text("100.0")
+    words = "submit", "--key=night", cluster.write(NIGHT), "--", model, "m" * (loss == "deleted"), saver
+    assert cluster.cli(*words, check=False).returncode == 3
+    trained = model.read_text()
+    if loss == "deleted":
+        cluster.cli("checkpoints", "delete", *(run["run"] for run in cluster.status()["gangs"]))
+    else:
+        old, cluster = cluster, make_cluster(up=False)
+        old.down(), cluster.dir.mkdir(mode=0o700), shutil.copy(old.dir / "token", cluster.dir)
+        cluster.up(nodes=1, slots=2, backup=tmp_path / "backup")
+    retry = cluster.cli(*words, check=False)
+    assert model.read_text() == trained
+    assert retry.returncode == 3 if saver == "run" else "may hold that run's result" in retry.output
