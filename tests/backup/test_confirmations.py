@@ -5,7 +5,13 @@ from msgspec.structs import replace
 
 from drumline.control.backup.failures import SYNC_PATIENCE_S
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol.backup_messages import AwaitBackupWork, AwaitKeys, NextBackupOrder, SyncBackup
+from drumline.protocol.backup_messages import (
+    AwaitBackupWork,
+    AwaitKeys,
+    BackupProgress,
+    NextBackupOrder,
+    SyncBackup,
+)
 from drumline.protocol.call_messages import KeyFinishedError
 from drumline.protocol.control_messages import DriverEnded
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
@@ -62,6 +68,16 @@ def test_a_sync_is_not_failed_for_an_outage_that_is_over(cluster):
         sync(cluster)
     cluster.backup = mounted
     assert sync(cluster)
+
+
+def test_a_sync_does_not_wait_out_the_pause_between_two_tries(cluster):
+    cluster.train(2)
+    for _ in range(5):
+        cluster.wait(31)
+        assert cluster.next_order()
+        cluster.send(BackupProgress("the disk is full"))
+    cluster.wait(0.1)
+    assert cluster.answer(cluster.send(SyncBackup(holds_saves=False)))
 
 
 @pytest.mark.parametrize("fault", ["another place", "a lost file", "no mount"])

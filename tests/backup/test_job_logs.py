@@ -197,3 +197,12 @@ def test_a_new_cluster_notices_that_a_log_has_lost_its_last_file(cluster):
     del cluster.backup.logs[max(cluster.backup.logs)]
     with pytest.raises(Error):
         begin(Cluster(cluster.backup))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cluster learns of a taken key at its next note"
+)
+def test_a_job_ends_when_another_cluster_takes_its_key(cluster):
+    begin(cluster), begin(Cluster(cluster.backup))
+    cluster.wait(10)
+    assert cluster.status().jobs[0].state != "running"

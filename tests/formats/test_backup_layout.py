@@ -8,6 +8,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from drumline.backup.layout import VERSION, Backup
 from drumline.backup.places import Folder
@@ -165,3 +166,12 @@ def test_a_stored_job_log_is_adopted(tmp_path):
     (backup := test_decisions.Backup()).logs = files
     program = begin(test_decisions.Cluster(backup))
     assert (program.caller.attempt, notes(program)) == (1, [b"first", b"second"])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copies of runs are not signed")
+def test_a_copy_that_was_described_without_the_token_is_refused(folder):
+    backup, name = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*")).name
+    stored = backup.description(name)
+    backup.describe(name, replace(stored, run=replace(stored.run, name="another")))
+    with pytest.raises(Error):
+        backup.description(name)

@@ -156,3 +156,14 @@ def test_names_and_ids_mean_the_same_runs_in_every_folder_and_process(home):
     assert (
         on(home, 1, f"train('warm', 9, init_from={run!r}); print(weight({run!r}), weight('warm'))") == "0 0"
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="runs of different folders are ordered by the clock"
+)
+def test_a_name_means_its_newest_run_though_the_clock_has_gone_back(home):
+    home.run("train", "model", nodes=2, slots=1)
+    earlier = "import time\nnow = time.time\ntime.time = lambda: now() - 3600"
+    home.outside.env["PYTHONPATH"] = str(home.outside.write(earlier, "clock/sitecustomize.py").parent)
+    home.run("train", "model", 2, nodes=1, slots=2)
+    assert home.run("load", "model", nodes=1, slots=2) == "loaded 40.0"

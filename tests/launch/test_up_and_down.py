@@ -171,3 +171,12 @@ def test_three_controllers_keep_the_records_through_a_lost_leader_and_a_power_cu
     (member,) = psutil.Process(cluster.pid("c0")).children()
     os.kill(cluster.pid("c0"), 9)
     wait_for(lambda: not is_running(member.pid), "etcd to end with its controller")
+
+
+@pytest.mark.parametrize("token", ["secret", "unencrypted-secret"])
+def test_a_token_that_could_be_guessed_starts_nothing(make_cluster, token):
+    cluster = make_cluster(up=False)
+    cluster.dir.mkdir(mode=0o700), (cluster.dir / "token").write_text(token)
+    refused = cluster.cli("up", "--nodes=1", check=False)
+    assert refused.returncode == 1 and "`drumline token`" in refused.stderr and token not in refused.stderr
+    assert not list(cluster.dir.glob("run/*.pid"))

@@ -21,8 +21,8 @@ NIGHT = """
             path.write_text(str(w[0]))
         return w[0]
 
-    for round in range(2 if saver == "run" else 1):
-        result = dl.train(fit, dl.range(100), workers=1, name=name)
+    for seed in range(1 + (saver == "run")):
+        result = dl.train(fit, dl.range(100), workers=1, name=name, seed=seed)
     if saver == "program":
         path.write_text(str(result.values[0]))
     sys.exit(3)
@@ -35,7 +35,8 @@ def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluste
     cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
     (model := tmp_path / "model.txt").write_text("100.0")
     words = "submit", "--key=night", cluster.write(NIGHT), "--", model, "m" * (loss == "deleted"), saver
-    assert cluster.cli(*words, check=False).returncode == 3
+    first = cluster.cli(*words, check=False)
+    assert first.returncode == 3, first.output
     trained = model.read_text()
     if loss == "deleted":
         cluster.cli("checkpoints", "delete", *(run["run"] for run in cluster.status()["gangs"]))

@@ -21,7 +21,9 @@ from drumline.launch.folder import ClusterFolder, Shape
 from drumline.launch.processes import Daemon
 from drumline.launch.readiness import wait_until_ready
 from drumline.node.config import NodeConfig
+from drumline.rpc.handshake import UNENCRYPTED_PREFIX
 
+SHORTEST_TOKEN = 16
 CONTROLLER_COUNTS = (1, 3)
 MAX_NODES = 2000
 # Importing takes most of a node's start. Fewer nodes each start by themselves, as they do on real machines.
@@ -249,6 +251,11 @@ def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> l
 
 
 def daemon_environment(token: str) -> dict[str, str]:
+    if len(token.removeprefix(UNENCRYPTED_PREFIX)) < SHORTEST_TOKEN:
+        raise LaunchError(
+            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, so it could be guessed. Keep it "
+            "for DRUMLINE_OLD_TOKEN, and use one that `drumline token` makes in its place"
+        )
     dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
     kept = {name: value for name, value in os.environ.items() if name not in dropped}
     return kept | {"DRUMLINE_TOKEN": token}

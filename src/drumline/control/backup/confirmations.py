@@ -50,6 +50,7 @@ class Confirmations:
                 self._logs.next_order,
                 {id: version_of(gang) for id, gang in self._runs.all.items()},
             )
+            backups.failures.hurried_at = max(backups.failures.hurried_at, question.asked_at)
             lacking = list(self._lacking(question))
             for lack in lacking:
                 self._check(question, lack)

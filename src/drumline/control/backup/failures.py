@@ -24,6 +24,7 @@ class Failures:
         self._state, self._outbox = state, state.outbox
         self._failures: dict[str, Failure] = {}
         self.heard_at = state.outbox.now  # From the agent.
+        self.hurried_at = 0.0  # What had failed before then is tried again at once.
 
     def get(self, subject: str) -> Failure | None:
         return self._failures.get(subject)
@@ -46,7 +47,7 @@ class Failures:
         return f"it has not answered for {silence_s:.0f} s" if now - self.heard_at > silence_s else None
 
     def may_try(self, subject: str) -> bool:
-        if not (failure := self._failures.get(subject)):
+        if not (failure := self._failures.get(subject)) or failure.last_at < self.hurried_at:
             return True
         pause_s = min(RETRY_S + (failure.last_at - failure.first_at) / 4, LONGEST_RETRY_S)
         return self._outbox.now - failure.last_at >= pause_s
