@@ -26,7 +26,7 @@ PROGRAM = """
 def test_a_cluster_grows_from_no_node_to_meet_a_job(make_cluster):
     c = make_cluster(up=False)
     (address,) = ports.choose_addresses(1)
-    c.env |= {"DRUMLINE_TOKEN": "made up", "DRUMLINE_ADDRESS": address}
+    c.env |= {"DRUMLINE_TOKEN": "made up for a test", "DRUMLINE_ADDRESS": address}
 
     def add_node(id):
         c.start_cli("node", f"--dir={id}", f"--id={id}", "--slots=2", "--memory=64MB")

@@ -100,7 +100,9 @@ class Pods:
 
     def run(self, pod, command, **variables):
         (shared,) = (each["data"] for (kind, _), each in self._applied.items() if kind == "ConfigMap")
-        env = clean_environment(DRUMLINE_TOKEN="made up", DRUMLINE_DIR=self._dir / pod, **shared, **variables)
+        env = clean_environment(
+            DRUMLINE_TOKEN="made up for a test", DRUMLINE_DIR=self._dir / pod, **shared, **variables
+        )
         env["PATH"] = f"{Path(sys.executable).parent}:{env['PATH']}"
         words = [re.sub(r"\$\((\w+)\)", lambda found: env[found[1]], word) for word in command]
         apart = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec"]

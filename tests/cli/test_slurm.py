@@ -300,7 +300,7 @@ def test_a_job_goes_on_after_warning_signals(slurm):
 def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_cluster):
     c = make_cluster(up=False)
     (address,) = ports.choose_addresses(1)
-    c.env |= {"DRUMLINE_TOKEN": "made up", "DRUMLINE_ADDRESS": address}
+    c.env |= {"DRUMLINE_TOKEN": "made up for a test", "DRUMLINE_ADDRESS": address}
     task = {"SLURM_JOB_ID": "1", "SLURMD_NODENAME": "left", "SLURM_CPUS_ON_NODE": "1"}
     with ports.claim([address]):
         c.start_cli("controller", "--dir=c", f"--address={address}")

@@ -29,7 +29,7 @@ def test_a_node_that_starts_again_writes_no_file_first(tmp_path, monkeypatch):
             if path.name != "lock" and path.is_file()
         }
 
-    monkeypatch.setenv("DRUMLINE_TOKEN", "made-up")
+    monkeypatch.setenv("DRUMLINE_TOKEN", "made up for a test")
     monkeypatch.setattr(os, "setpgid", mock.Mock())
     monkeypatch.setattr(os, "execve", mock.Mock(side_effect=SystemExit))
     for path in start():

@@ -1,5 +1,6 @@
 """A run that takes the place of one whose checkpoint has gone does not start from that one's files."""
 
+import itertools
 import shutil
 
 import pytest
@@ -17,11 +18,12 @@ NIGHT = """
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):
                 w += 1
-        if saver == "run":
+        if saver != "program":
             path.write_text(str(w[0]))
         return w[0]
 
-    for seed in range(1 + (saver == "run")):
+    seeds = [1, 2] if saver == "run" else [1]
+    for seed in seeds:
         result = dl.train(fit, dl.range(100), workers=1, name=name, seed=seed)
     if saver == "program":
         path.write_text(str(result.values[0]))
@@ -29,12 +31,16 @@ NIGHT = """
 """
 
 
-@pytest.mark.parametrize("saver", ["run", "program"])
-@pytest.mark.parametrize("loss", ["deleted", "unnamed, on a new cluster"])
+@pytest.mark.parametrize(
+    ("loss", "saver"),
+    [*itertools.product(["deleted", "unnamed"], ["run", "program"]), ("unnamed", "unknown round")],
+)
 def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluster, tmp_path, loss, saver):
     cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
     (model := tmp_path / "model.txt").write_text("100.0")
-    words = "submit", "--key=night", cluster.write(NIGHT), "--", model, "m" * (loss == "deleted"), saver
+    loop = "while seed := seeds and seeds.pop():" if saver == "unknown round" else "for seed in seeds:"
+    night = cluster.write(NIGHT.replace("for seed in seeds:", loop))
+    words = "submit", "--key=night", night, "--", model, "m" * (loss == "deleted"), saver
     first = cluster.cli(*words, check=False)
     assert first.returncode == 3, first.output
     trained = model.read_text()
@@ -46,4 +52,9 @@ def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluste
         cluster.up(nodes=1, slots=2, backup=tmp_path / "backup")
     retry = cluster.cli(*words, check=False)
     assert model.read_text() == trained
-    assert retry.returncode == 3 if saver == "run" else "may hold that run's result" in retry.output
+    if saver == "run":
+        assert retry.returncode == 3, retry.output
+    else:
+        assert (
+            "may hold that run's result" if saver == "program" else "may follow it or replace"
+        ) in retry.output

@@ -253,7 +253,7 @@ def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> l
 def daemon_environment(token: str) -> dict[str, str]:
     if len(token.removeprefix(UNENCRYPTED_PREFIX)) < SHORTEST_TOKEN:
         raise LaunchError(
-            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, so it could be guessed. Keep it "
+            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, and could be guessed. Keep it "
             "for DRUMLINE_OLD_TOKEN, and use one that `drumline token` makes in its place"
         )
     dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
