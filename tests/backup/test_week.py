@@ -44,7 +44,7 @@ class Week:
     def build_cluster(self):
         last, self.cluster = self.cluster, self._make_cluster(up=False)
         if last:
-            self.cluster.dir.mkdir(mode=0o700), shutil.copy(last.dir / "token", self.cluster.dir)
+            self.cluster.with_token_of(last)
         self.cluster.up(nodes=3, slots=2, backup=self.backup)
         shutil.copy(EXAMPLE / "night.py", self.cluster.work)
         self._program = self.cluster.write(SLOWED, "slowed.py")

@@ -1,7 +1,6 @@
 """A run that takes the place of one whose checkpoint has gone does not start from that one's files."""
 
 import itertools
-import shutil
 
 import pytest
 
@@ -47,8 +46,8 @@ def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluste
     if loss == "deleted":
         cluster.cli("checkpoints", "delete", *(run["run"] for run in cluster.status()["gangs"]))
     else:
-        old, cluster = cluster, make_cluster(up=False)
-        old.down(), cluster.dir.mkdir(mode=0o700), shutil.copy(old.dir / "token", cluster.dir)
+        cluster.down()
+        cluster = make_cluster(up=False).with_token_of(cluster)
         cluster.up(nodes=1, slots=2, backup=tmp_path / "backup")
     retry = cluster.cli(*words, check=False)
     assert model.read_text() == trained
