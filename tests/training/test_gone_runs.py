@@ -21,9 +21,9 @@ NIGHT = """
             path.write_text(str(w[0]))
         return w[0]
 
-    seeds = [1, 2] if saver == "run" else [1]
-    for seed in seeds:
-        result = dl.train(fit, dl.range(100), workers=1, name=name, seed=seed)
+    days = [1, 2] if saver == "run" else [1]
+    for day in days:
+        result = dl.train(fit, dl.range(100), workers=1, name=name)
     if saver == "program":
         path.write_text(str(result.values[0]))
     sys.exit(3)
@@ -37,8 +37,8 @@ NIGHT = """
 def test_a_retry_does_not_train_on_the_result_of_a_run_that_has_gone(make_cluster, tmp_path, loss, saver):
     cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
     (model := tmp_path / "model.txt").write_text("100.0")
-    loop = "while seed := seeds and seeds.pop():" if saver == "unknown round" else "for seed in seeds:"
-    night = cluster.write(NIGHT.replace("for seed in seeds:", loop))
+    loop = "for day in [object()]:" if saver == "unknown round" else "for day in days:"
+    night = cluster.write(NIGHT.replace("for day in days:", loop))
     words = "submit", "--key=night", night, "--", model, "m" * (loss == "deleted"), saver
     first = cluster.cli(*words, check=False)
     assert first.returncode == 3, first.output
