@@ -444,3 +444,34 @@ def test_a_late_choice_need_not_fit_in_rows_that_an_earlier_one_takes():
         chosen = chosen.when((c("n") + 1) % 16 == n).then(n)
     chosen = chosen.otherwise(c("n") * 2 % 7)
     assert_frame_equal(dl.from_polars(rows).select(x=chosen).collect(), rows.select(x=chosen))
+
+
+UNWIDENED = {
+    "sum_horizontal": lambda rows: rows.select(pl.sum_horizontal("high", c("high").alias("again"))),
+    "list.sum": lambda rows: rows.select(pl.concat_list("high", "high").list.sum()),
+    "rolling_sum": lambda rows: rows.select(c("high").rolling_sum(2)),
+    "diff": lambda rows: rows.select(c("ends").diff()),
+    "diff over": lambda rows: rows.select(c("ends").diff().over("key")),
+    "diff in agg": lambda rows: rows.group_by("key").agg(c("ends").diff()),
+}
+
+
+@pytest.mark.parametrize(
+    "name, dtype",
+    [(name, pl.Int128) for name in UNWIDENED]
+    + [(name, pl.Duration("ns")) for name in UNWIDENED if name != "rolling_sum"]
+    + [(name, pl.Datetime("ns")) for name in UNWIDENED if "diff" in name],
+    ids=str,
+)
+def test_functions_of_types_that_cannot_be_widened_are_right_or_refused(name, dtype):
+    def table(high):
+        values = pl.DataFrame(
+            {"high": [high, high], "ends": [-high, high]}, dict.fromkeys(["high", "ends"], wide)
+        )
+        return values.cast(dtype).with_columns(key=0)
+
+    wide, highest = (pl.Int128, 2**127 - 9) if dtype == pl.Int128 else (pl.Int64, 2**63 - 9)
+    fitting = table(highest // 2)
+    assert_frame_equal(UNWIDENED[name](dl.from_polars(fitting)).collect(), UNWIDENED[name](fitting))
+    with pytest.raises(dl.PlanError, match="does not fit"):
+        UNWIDENED[name](dl.from_polars(table(highest))).collect()

@@ -163,3 +163,13 @@ def test_texts_that_share_a_hash_keep_their_own_codes(monkeypatch):
     )
     index = code_index.index_of(pl.DataFrame({"value": ["bb", "a", "cc", "aa"]}).with_row_index("code", 1))
     assert index.find(pl.Series(["aa", "cc", "zz", "a", "bb", "zzz", ""])).to_list() == [4, 3, 0, 2, 1, 0, 0]
+
+
+def test_a_vocabulary_takes_ids_of_all_128_bits(connected):
+    def users(*ids):
+        return dl.from_polars(pl.DataFrame({"user": pl.Series(ids, dtype=pl.UInt128)}))
+
+    vocabulary = dl.Vocabulary.fit(users(1), "user")
+    vocabulary = dl.Vocabulary.fit(users(2**127 + 5), "user", extends=vocabulary)
+    vocabulary = dl.Vocabulary.fit(users(7).cast(pl.Int64), "user", extends=vocabulary)
+    assert vocabulary.transform(users(7, 2**127 + 5, 1, 2)).collect()["user"].to_list() == [3, 2, 1, 0]

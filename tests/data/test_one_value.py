@@ -432,9 +432,16 @@ def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
     assert len((tmp_path / "calls").read_text()) == 100
 
 
-def test_fill_null_leaves_no_null_in_half_floats_as_in_0_4():
+def test_fill_null_leaves_no_null_in_half_floats_for_a_run_of_0_4(monkeypatch):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
     rows = dl.from_polars(pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16}))
     assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Polars leaves out Float16 and UInt128")
+def test_fill_null_fills_the_columns_that_polars_does():
+    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
+    assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
 
 
 def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):

@@ -282,3 +282,12 @@ def test_an_iceberg_table_is_read_with_its_catalogs_keys(s3, tmp_path):
         dl.read_iceberg(table.metadata_location, storage_options=s3.options()),
     ):
         assert_frame_equal(read(rows).sort("id"), expected)
+
+
+def test_a_listing_goes_on_past_a_page_that_emptied_folders_have_used_up(s3):
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda day: s3.put(f"days/day={day}/a", b"1"), range(1000, 2020)))
+    for day in range(1000, 1005):
+        s3.client.delete_object(Bucket="logs", Key=f"days/day={day}/a")
+    listed = [each.path for each in S3Client(s3.options()).list("logs/days", recursive=True)]
+    assert listed == [f"s3://logs/days/day={day}/a" for day in range(1005, 2020)]

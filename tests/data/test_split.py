@@ -183,3 +183,8 @@ def test_a_part_is_not_split_again_by_the_same_name_and_computed_key():
     assert rest.split([0.8, 0.2], by=c("id") % 10 + 5000, name="a")[0].count()
     with pytest.raises(dl.PlanError, match="pass another name"):
         rest.split([0.8, 0.2], by=c("id") // 10, name="a")
+
+
+def test_a_key_that_names_a_column_twice_is_refused():
+    with pytest.raises(dl.PlanError, match=r"by=\['driver', 'id'\]"):
+        dl.range(9).with_columns(driver=1).split([0.5, 0.5], by=["driver", pl.all()], name="test")

@@ -358,6 +358,8 @@ class Dataset:
             raise PlanError("split: by must be a column, or a list of columns, since their order counts.")
         keys = resolve_keys("split", self.plan, expressions := parse_expressions(by))
         columns = tuple(dict.fromkeys(keys.columns))
+        if len(columns) < len(keys.columns) and version_of_new_queries() >= Version.V0_7:
+            raise PlanError(f"split: by names a column twice. Name each once, as in by={list(columns)}.")
         stated = tuple(map(str, expressions)) if keys.computed else columns
         parts = [subsets.Split((keys.plan,), columns, low, high, name, stated) for low, high in bounds]
         parts[0].refuse_if_repeated()

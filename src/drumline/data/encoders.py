@@ -13,7 +13,7 @@ from drumline.data.codes import KIND, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes, recoded
 from drumline.data.used_vocabularies import note_use
-from drumline.data.vocabulary_state import parse, values_in, with_values
+from drumline.data.vocabulary_state import parse, type_of_ids, values_in, with_values
 from drumline.errors import PlanError
 from drumline.runtime.api import put
 
@@ -174,7 +174,7 @@ class Vocabulary(_Encoder):
             kept, most = earlier[name], max_size or MAX_VOCABULARY + 1
             values = commonest.head(most)[name]
             if len(kept):
-                values = pl.concat([kept, values.cast(kept.dtype)]).unique(maintain_order=True)
+                values = _joined(name, kept, values).unique(maintain_order=True)
             fitted[name] = values = values.head(max(most, len(kept)))
             if len(values) > MAX_VOCABULARY:
                 raise PlanError(
@@ -235,6 +235,14 @@ def _code_table(state: str, name: str, dtype: pl.DataType) -> tuple[pl.DataFrame
     column = values.cast(item, strict=False) if item.is_integer() else values
     table = column.to_frame().with_row_index("code", 1).drop_nulls()
     return table, index_of(table) if table.height > MOST_IN_EXECUTOR else None
+
+
+def _joined(name: str, kept: pl.Series, new: pl.Series) -> pl.Series:
+    dtype = type_of_ids(kept, new) if kept.dtype.is_integer() else kept.dtype
+    both = pl.concat([kept.cast(dtype, strict=False), new.cast(dtype, strict=False)])
+    if both.has_nulls():
+        raise PlanError(f"Vocabulary.fit: no integer type holds all ids of {name!r}. Cast them to String.")
+    return both
 
 
 def _check_kind(operator: str, name: str, dtype: pl.DataType, values: pl.Series) -> None:

@@ -10,7 +10,7 @@ from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.enclosing import Enclosing, table_with_log
-from drumline.data.io.folders import is_leftover, is_partition
+from drumline.data.io.leftovers import is_leftover, is_partition
 from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError

@@ -133,5 +133,10 @@ class Version(IntEnum):
         """Whether sorted rows reach a function in order, though an earlier repartition wants keys whole."""
         return self >= Version.V0_7
 
+    @property
+    def checks_unwidened_functions(self) -> bool:
+        """Whether sums and differences of times and 128-bit integers are checked in functions too."""
+        return self >= Version.V0_7
+
 
 CURRENT = max(Version)

@@ -25,8 +25,15 @@ def values_in(state: str) -> dict[str, pl.Series]:
 def _series(text: bytes) -> pl.Series:
     if b'"' in text or text == b"[]":
         return pl.Series("value", msgspec.json.decode(text), pl.String)
-    numbers, schema = text[1:-1].replace(b" ", b"").replace(b",", b"\n"), {"value": pl.Int128}
-    return pl.read_csv(numbers, has_header=False, schema=schema)["value"].rechunk()
+    numbers = text[1:-1].replace(b" ", b"").replace(b",", b"\n")
+    schema = {"value": pl.Int128 if b"-" in numbers else pl.UInt128}
+    values = pl.read_csv(numbers, has_header=False, schema=schema)["value"]
+    return values.cast(type_of_ids(values)).rechunk()
+
+
+def type_of_ids(*ids: pl.Series) -> type[pl.Int128 | pl.UInt128]:
+    needs_top_bit = any(each.cast(pl.Int128, strict=False).has_nulls() for each in ids)
+    return pl.UInt128 if needs_top_bit else pl.Int128
 
 
 def with_values(empty_state: str, values: Mapping[str, pl.Series]) -> str:

@@ -11,8 +11,9 @@ import msgspec
 import polars as pl
 
 from drumline.data.io.destination import Destination
-from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers, is_partition
+from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers
 from drumline.data.io.included import as_found, as_pinned, may_name_included
+from drumline.data.io.leftovers import is_partition
 from drumline.data.io.local import LocalStorage
 from drumline.data.io.lost_partitions import lost_partitions
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE

@@ -72,9 +72,13 @@ class S3Client:
             page = self._request(lambda s3: s3.list_objects_v2(**query))
             yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
             yield from (f"{SCHEME}{bucket}/{item['Prefix'][:-1]}" for item in page.get("CommonPrefixes", ()))
-            if not page.get("IsTruncated"):
+            if page.get("IsTruncated"):
+                query["ContinuationToken"] = page["NextContinuationToken"]
+            elif recursive and page.get("Contents") and _may_end_early(page):
+                query.pop("ContinuationToken", None)
+                query["StartAfter"] = page["Contents"][-1]["Key"]
+            else:
                 return
-            query["ContinuationToken"] = page["NextContinuationToken"]
 
     def read(self, path: str, span: range | None = None) -> tuple[bytes, File]:
         """The bytes, and the object from which they came."""
@@ -83,7 +87,11 @@ class S3Client:
 
         def get(s3: Any) -> tuple[bytes, File]:
             reply = s3.get_object(**place, **header)
-            data, size = reply["Body"].read(), reply.get("ContentRange", "").rpartition("/")[2]
+            data, (given, _, size) = reply["Body"].read(), reply.get("ContentRange", "").rpartition("/")
+            if span and size:
+                wanted = min(span.stop, int(size)) - span.start
+                if len(data) != wanted or not given.startswith(f"bytes {span.start}-"):
+                    raise NoAnswerError(f"asked for {header['Range']}, it sent {len(data)} bytes as {given}")
             file = _file(place["Bucket"], place["Key"], int(size or len(data)), reply)
             return data if size or span is None else data[span.start : span.stop], file
 
@@ -200,6 +208,11 @@ def _session() -> Any:
     for operation, root in (roots | {"DeleteObjects": b"DeleteResult"}).items():
         session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
     return session
+
+
+def _may_end_early(page: Mapping[str, Any]) -> bool:
+    """SeaweedFS lets empty folders use up a page, and then says that there is no more."""
+    return "seaweedfs" in page["ResponseMetadata"]["HTTPHeaders"].get("server", "").lower()
 
 
 def _require_result(root: bytes, response_dict: dict[str, Any], **_: Any) -> None:

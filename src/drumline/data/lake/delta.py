@@ -1,10 +1,11 @@
 """Asks `deltalake` for a table's live files."""
 
+import re
 import zlib
 from collections.abc import Mapping
 from functools import partial
 from typing import Any
-from urllib.parse import unquote, urlsplit
+from urllib.parse import unquote
 
 import numpy as np
 import polars as pl
@@ -27,6 +28,8 @@ _FEATURES = {
     "variantType-preview",
 }
 _STATED_CHARACTERS = 16  # Writers cut texts short in their statistics, by default to twice this.
+_ABSOLUTE = re.compile(r"/|file:/|[a-z][a-z0-9+.-]*://")  # A key's name may have a colon.
+_ESCAPES = re.compile(rb"(?:\\u00[0-9A-Fa-f]{2})+")
 _EXPORT = "Export it to Parquet with the engine that wrote it."
 
 
@@ -34,7 +37,8 @@ class DeltaTable:
     operator, option = "read_delta", "version"
 
     def __init__(self, path: str, version: int | None, storage_options: Mapping[str, Any]) -> None:
-        self.location, self.storage_options = absolute(path), storage_options
+        self.location = absolute(unquote(path) if path.startswith("file:") else path)
+        self.storage_options = storage_options
         self._opened = self._open(version)
         self.id, self.state = str(self._opened.metadata().id), str(self._opened.version())
 
@@ -77,12 +81,20 @@ class DeltaTable:
         partitions = actions["partition"].to_list() if keys else [{}] * actions.height
         root, entries = absolute(unquote(table.table_uri)), []  # The library's has no links.
         for url, size, partition in zip(actions["path"], actions["size_bytes"], partitions, strict=True):
-            name, is_absolute = unquote(url), url.startswith("/") or bool(urlsplit(url).scheme)
+            name, is_absolute = unquote(url), bool(_ABSOLUTE.match(url))
             path, theirs = (absolute(name) if is_absolute else f"{at}/{name}" for at in (self.location, root))
-            entries.append(Entry(path, size, {key: partition[key] for key in keys}, marks.pop(theirs, b"")))
+            values = {key: _unescaped(partition[key]) for key in keys}
+            entries.append(Entry(path, size, values, marks.pop(theirs, b"")))
         if marks:
             raise InputError(f"{min(marks)}: it has a deletion vector, but is not among the table's files.")
         return entries
+
+
+def _unescaped(key: Any) -> Any:
+    """`deltalake` escapes each byte of a binary key twice in its log."""
+    if isinstance(key, bytes) and _ESCAPES.fullmatch(key):
+        return bytes.fromhex(key.replace(rb"\u00", b"").decode())
+    return key
 
 
 def _locate(mode: str, field: pa.Field) -> tuple[int | None, list[str]]:

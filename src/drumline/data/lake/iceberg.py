@@ -1,8 +1,10 @@
 """Asks `pyiceberg` for a table's live files."""
 
 import os
+import re
 from collections.abc import Mapping, Sequence
 from functools import partial
+from itertools import count, takewhile
 from typing import Any
 from uuid import UUID
 
@@ -111,13 +113,32 @@ def _open(library: Any, path: str, storage_options: Mapping[str, Any]) -> Any:
         if keys:
             properties |= {"access-key-id": keys.access_key, "secret-access-key": keys.secret_key}
             properties["session-token"] = keys.token
+    given = {f"s3.{name}": value for name, value in properties.items() if value}
     try:
-        return library.StaticTable.from_metadata(path, {f"s3.{k}": v for k, v in properties.items() if v})
+        if not path.endswith(".metadata.json"):
+            path = _newest_metadata(library.load_file_io(given, path), f"{path}/metadata")
+        return library.StaticTable.from_metadata(path, given)
     except FileNotFoundError:
         raise InputError(
             f"{path}: it is no metadata file, and no folder with metadata/version-hint.text. Only the "
             "table's catalog knows which state is committed, so pass catalog.load_table(name)."
         ) from None
+
+
+def _newest_metadata(io: Any, folder: str) -> str:
+    """A version is committed once its file has its name. The hint is written after that, if at all."""
+    with io.new_input(f"{folder}/version-hint.text").open() as file:
+        hint: str = file.read().decode().strip()
+    if not (numbered := re.fullmatch(r"v?(\d+)(?:(?:\.gz)?\.metadata\.json)?", hint)):
+        return f"{folder}/{hint.removesuffix('.metadata.json')}.metadata.json"
+
+    def file_of(version: int) -> str:
+        paths = (f"{folder}/v{version}{packing}.metadata.json" for packing in ("", ".gz"))
+        return next((each for each in paths if io.new_input(each).exists()), "")
+
+    if not (found := list(takewhile(bool, map(file_of, count(int(numbered[1])))))):
+        raise InputError(f"{folder} lacks version {numbered[1]}, which its version-hint.text names.")
+    return found[-1]
 
 
 def _storage_options(properties: Mapping[str, Any]) -> dict[str, Any]:

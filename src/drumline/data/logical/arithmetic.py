@@ -200,6 +200,10 @@ def window_with_checks(node: Window, schema: pl.Schema, version: Version) -> tup
                     calls.append(_of_floats(tree).alias(floats := f"{name}_in_floats"))
                     outputs.append(floats)
                     result = _unless(_differs(result, pl.col(floats)), result)
+                case {"Function": _} if checker.cannot_widen(tree):
+                    calls.append(checker.in_floats(tree).alias(floats := f"{name}_in_floats"))
+                    outputs.append(floats)
+                    result = _unless(_is_far_off(result, pl.col(floats), dtype), result)
             results += [result.cast(dtype)] * (name in node.outputs)
     keys, order_by = checked(node.keys, schema, version), checked(node.order_by, schema, version)
     return replace(
@@ -289,6 +293,11 @@ class _Checker:
             case {"BinaryExpr": {"op": op}} if op in _WRAPPING and '{"Hash":' not in json.dumps(node):
                 if (made := self._of_other_types(node)) is not None:
                     return made
+            case {"Function": _} if self.cannot_widen(node):
+                is_row_wise = _is_row_wise(node)
+                result = from_deep_tree(with_children(node, (self if is_row_wise else self._unguarded).exact))
+                wraps = _is_far_off(result, self.in_floats(node), self._type(node))
+                return to_tree(_unless(self._guarded(wraps) if is_row_wise else wraps, result))
             case {"Function": {"function": {"ListExpr": {"Diff": _}}}}:
                 if self._is_thorough and (made := self._of_times(node)) is not None:
                     return made
@@ -302,10 +311,8 @@ class _Checker:
             case {"Function": {"function": {"TemporalExpr": _} | {"StringExpr": _}}} if self._is_thorough:
                 if (made := self._of_times(node)) is not None:
                     return made
-        row_wise: list[Tree] = []
-        with_operands(node, row_wise.append)
         visit = with_all_children if self._is_thorough else with_children
-        return visit(node, (self if row_wise else self._unguarded).exact)
+        return visit(node, (self if _is_row_wise(node) else self._unguarded).exact)
 
     def refuse_what_may_wrap(self, node: Tree) -> None:
         """For a tree that cannot be rewritten, so that no part of it can get a check."""
@@ -400,8 +407,7 @@ class _Checker:
         )
         if may_wrap and not is_constant(node):
             result, floats = self._with_floats(node, unit_of(dtype))
-            error = from_deep_tree(floats) - _as_floats(result, dtype, unit_of(dtype))
-            wraps = error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
+            wraps = _is_far_off(from_deep_tree(result), from_deep_tree(floats), dtype)
             return to_tree(_unless(self._guarded(wraps), from_deep_tree(result)))
         if isinstance(dtype, pl.Struct):
             return self._of_structs(node)
@@ -468,10 +474,32 @@ class _Checker:
                 return {"BinaryExpr": both | exact}, {"BinaryExpr": both | floats}
         return (tree := self.exact(node)), to_tree(_as_floats(tree, dtype, unit))
 
+    def cannot_widen(self, call: Tree) -> bool:
+        """Whether it is a function that may wrap round, in a type than which none is wider."""
+        if not (self.version.checks_unwidened_functions and _is_link(call)) or is_constant(call):
+            return False
+        dtype = self._type(call)
+        return (dtype in _WIDEST or unit_of(dtype) == "ns") and '{"Hash":' not in json.dumps(call)
+
+    def in_floats(self, call: Tree) -> pl.Expr:
+        """The same function, of its values as floats."""
+        body, unit = call["Function"], unit_of(self._type(call))
+
+        def as_floats(node: Tree) -> Tree:
+            if not (dtype := self._type(node)).is_nested():
+                return to_tree(_as_floats(node, dtype, unit))
+            return to_tree(from_deep_tree(node).to_physical().cast(map_leaves(dtype, lambda _: pl.Float64)))
+
+        count = len(body["input"]) if tagged(body["function"])[0] == "SumHorizontal" else 1
+        inputs = [*map(as_floats, body["input"][:count]), *body["input"][count:]]
+        return from_deep_tree({"Function": body | {"input": inputs}})
+
     def window_call(self, call: Tree) -> Tree:
         """It must stay one call, so its result may be wide."""
         match call:
             case {"Function": {"function": {"CumProd": _}}}:
+                return with_children(call, self.exact)
+            case {"Function": _} if self.cannot_widen(call) and not _is_row_wise(call):
                 return with_children(call, self.exact)
             case {"Function": {"function": {"RollingExpr": _} | {"RollingExprBy": _} | {"Diff": _}}}:
                 return self._wide(call) or self.exact(call)
@@ -629,6 +657,18 @@ def _as_floats(node: Tree, dtype: pl.DataType, unit: str | None) -> pl.Expr:
     if not (unit and dtype.is_temporal()):
         return from_deep_tree(node).cast(pl.Float64)
     return from_deep_tree(node).cast(pl.Int64).cast(pl.Float64) * (nanoseconds_in(dtype) / NANOSECONDS[unit])
+
+
+def _is_far_off(result: pl.Expr, floats: pl.Expr, dtype: pl.DataType) -> pl.Expr:
+    """For a time or an integer of 128 bits. Rounding is far smaller than any wrap."""
+    error = floats - _as_floats(to_tree(result), dtype, unit_of(dtype))
+    return error.abs() > (2.0**120 if dtype in _WIDEST else 2.0**62)
+
+
+def _is_row_wise(node: Tree) -> bool:
+    operands: list[Tree] = []
+    with_operands(node, operands.append)
+    return bool(operands)
 
 
 def _wide_type(dtype: DataType) -> DataType:

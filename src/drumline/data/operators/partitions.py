@@ -5,8 +5,8 @@ from urllib.parse import quote
 
 import polars as pl
 
-from drumline.data.io.folders import is_leftover
 from drumline.data.io.hive import NULL_FOLDER, as_text
+from drumline.data.io.leftovers import is_leftover
 from drumline.data.operators.context import Context, Frames
 from drumline.errors import PlanError
 
