@@ -81,3 +81,13 @@ def test_a_scaler_does_not_blow_up_a_column_of_rounding_noise(connected):
 def test_one_column_with_semicolons_comes_back_as_polars_wrote_it(connected, tmp_path):
     (rows := pl.DataFrame({"a;b": ["1;2", "3;4"]})).write_csv(tmp_path / "a.csv")
     assert dl.read_csv(tmp_path / "a.csv").collect().equals(rows)
+
+
+@is_open(AssertionError, "Polars' streaming engine adds in a random order")
+def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(connected):
+    @dl.remote
+    def results():
+        groups = pl.select(id=pl.int_range(6000)).lazy().group_by(key=pl.col("id") % 50, maintain_order=True)
+        return {tuple(groups.agg(x=(1 / (pl.col("id") + 3)).sum()).collect()["x"]) for _ in range(200)}
+
+    assert len(dl.get(results.remote())) == 1

@@ -239,3 +239,13 @@ def test_more_epochs_from_a_global_need_no_name(monkeypatch):
     steps = train(fit, name="global").steps
     monkeypatch.setattr(ARGS, "epochs", 2)
     assert train(fit, name="global", resume=True).steps == 2 * steps
+
+
+def test_a_compiled_module_is_fitted_and_tested():
+    def fit(gang, is_compiled):
+        model = line()
+        given = sys.modules["torch"].compile(model, backend="eager") if is_compiled else model
+        (fitting := trainer(gang, 1)).fit(given)
+        return model.slope.item(), fitting.test(given, verbose=False)
+
+    assert train(lambda gang: fit(gang, True)).values == train(lambda gang: fit(gang, False)).values

@@ -221,3 +221,19 @@ def test_the_backward_pass_goes_on_while_a_bucket_is_exchanged(connected, tmp_pa
         return layers[1].weight.grad.numpy()
 
     np.testing.assert_array_equal(*dl.train(fit, workers=2).values)
+
+
+def test_coalesced_calls(connected):
+    def fit(gang):
+        import torch
+        import torch.distributed as dist
+
+        from drumline.torch import init_process_group
+
+        init_process_group(gang)
+        own = [torch.full([length], gang.rank + 1.0) for length in (1, 2)]
+        dist.all_gather_coalesced(gathered := [[each * 0 for each in own] for _ in range(2)], own)
+        dist.all_reduce_coalesced(own)
+        return [[each.tolist() for each in part] for part in (*gathered, own)]
+
+    assert dl.train(fit, workers=2).values == [[[[1], [1, 1]], [[2], [2, 2]], [[3], [3, 3]]]] * 2

@@ -1,10 +1,13 @@
 """The trainer, and the settings that it refuses."""
 
+from functools import cache
 from typing import Any
 
 import lightning.pytorch as pl
+import torch
 from lightning.pytorch import callbacks
 from lightning.pytorch.trainer.states import RunningStage, TrainerFn
+from lightning.pytorch.utilities.compile import _maybe_unwrap_optimized
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from drumline.lightning.loops import FitLoop, ValidationLoop
@@ -70,6 +73,7 @@ class Trainer(pl.Trainer):
     def fit(self, model: pl.LightningModule) -> None:
         """Train on the gang's rows, and validate on its validation rows. `model` is tracked as "model"."""
         self._check_callbacks()
+        model = _unwrapped(model)
         validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
         # Callbacks may copy the weights in `setup`. The strategy fills in the layers that are made there.
         self.strategy.warm_start(model)
@@ -90,7 +94,8 @@ class Trainer(pl.Trainer):
         return super().predict(*arguments, **options)
 
     def _loaders(self, loop: object, stage: str, model: Any, given: Any, options: dict[str, Any]) -> Any:
-        has_hook = is_overridden(f"{stage}_dataloader", model or self.lightning_module)
+        module = self.lightning_module if model is None else _unwrapped(model)
+        has_hook = is_overridden(f"{stage}_dataloader", module)
         if given is None and not (has_hook or options.get("datamodule")):
             return loop
         self._check_own_loader()
@@ -126,3 +131,16 @@ class Trainer(pl.Trainer):
                 "limit_val_batches cannot be a share. Give a number of batches, or give dl.train "
                 "validation=rows.sample(...)"
             )
+
+
+def _unwrapped(model: Any) -> Any:
+    if (module := _maybe_unwrap_optimized(model)) is not model:
+        _keep_logging_uncompiled()
+    return module
+
+
+@cache
+def _keep_logging_uncompiled() -> None:
+    """The compiler fails within `log`, which may also make collective calls."""
+    kind: Any = pl.LightningModule
+    kind.log = torch.compiler.disable(kind.log)  # type: ignore[no-untyped-call]

@@ -5,6 +5,7 @@ from typing import Any, Literal
 import numpy as np
 import torch
 from torch import Tensor
+from torch._compile import _disable_dynamo
 
 from drumline.torch.table_gradients import MARK, TableGradients
 from drumline.training.member.tables.table import Table
@@ -48,6 +49,7 @@ class Embedding(torch.nn.Module):
                 self.anchor.requires_grad = True
             self.anchor = table._held.anchor  # A table's modules are tied.
 
+    @_disable_dynamo
     def forward(self, input: Tensor) -> Tensor:
         table, ids = self.table, np.asarray(input)
         if isinstance(table, SavedTable):
@@ -66,7 +68,8 @@ class Embedding(torch.nn.Module):
         return torch.tensor(self.table.updates)
 
     def set_extra_state(self, state: Tensor) -> None:
-        if int(state) != self.table.updates:
+        is_afresh = isinstance(self.table, Table) and self.table._is_afresh
+        if int(state) != self.table.updates and not is_afresh:
             raise RuntimeError(
                 f"this state_dict goes with the table {self.table.name!r} after {int(state)} updates, but "
                 f"the table has had {self.table.updates}. A state_dict does not hold a table's rows, so it "

@@ -115,6 +115,11 @@ class GangProcessGroup(dist.ProcessGroup):
             torch.autograd.Variable._execution_engine.queue_callback(work.wait)  # type: ignore[arg-type]
         return work
 
+    def allreduce_coalesced(self, tensors: list[Tensor], opts: Any = None) -> _Work:
+        for tensor in tensors:
+            self.allreduce([tensor], opts).wait()
+        return _Work(tensors).complete()
+
     def reduce(self, tensors: list[Tensor], opts: Any) -> _Work:
         is_root = opts.rootRank == self._gang.rank
         return self.allreduce(tensors if is_root else [each.clone() for each in tensors], opts)
@@ -138,6 +143,13 @@ class GangProcessGroup(dist.ProcessGroup):
         return _Work(outputs[0] if outputs else []).complete()
 
     gather = allgather
+
+    def allgather_coalesced(
+        self, outputs: list[list[Tensor]], inputs: list[Tensor], opts: Any = None
+    ) -> _Work:
+        for by_rank, input in zip(zip(*outputs, strict=True), inputs, strict=True):
+            self.allgather([list(by_rank)], [input])
+        return _Work([each for part in outputs for each in part]).complete()
 
     def all_gather_single(self, output: Tensor, input: Tensor, opts: Any = None) -> _Work:
         _fill(output, b"".join(self._gang.all_gather(_bytes_of(input))))

@@ -7,6 +7,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import numpy as np
 import torch
+from torch.autograd.grad_mode import _unsafe_preserve_version_counter
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
 from drumline.training.member.tables.table import Plan, Table
@@ -155,7 +156,9 @@ class TableGradients:
 
     def _mark(self) -> None:
         if self.anchor.grad is not None:
-            self.anchor.grad.detach().fill_(max(MARK, torch.finfo(self.anchor.dtype).tiny))
+            # Views of one of DDP's buckets share their count of writes with the other tables' anchors.
+            with _unsafe_preserve_version_counter(self.anchor.grad):
+                self.anchor.grad.detach().fill_(max(MARK, torch.finfo(self.anchor.dtype).tiny))
             if type(self.anchor.grad) is torch.Tensor:
                 self._watch(self.anchor.grad)
         self._note()

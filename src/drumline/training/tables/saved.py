@@ -1,25 +1,22 @@
 """A table in a checkpoint, for scoring and export."""
 
-import fcntl
-import mmap
-import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
 import polars as pl
 
 from drumline.data import api as data
 from drumline.errors import DataLostError, ResumeError
-from drumline.runtime.context import current_worker, in_worker
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import TableState
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.names import read_named
 from drumline.training.tables.ids import Pool, read_ids
 from drumline.training.tables.layout import Layout
+from drumline.training.tables.local_copy import LocalCopy
 
 BLOBS_AT_ONCE = 4
 Blob = tuple[int, int, str]  # The first key of some rows' values, their end, and their digest.
@@ -40,7 +37,7 @@ class SavedTable:
     def lookup(self, ids: Any, pool: Pool = None) -> np.ndarray:
         """As `Table.lookup`. The first call on a node copies the table to its disk, for all its workers."""
         found = read_ids(ids, pool, self.rows, f"the table {self.name!r}")
-        return found.shaped(_mapped(self).take(Layout(self.rows).keys_of(found.flat), 0))
+        return found.shaped(_copy_of(self).take(Layout(self.rows).keys_of(found.flat)))
 
     def to_numpy(self) -> np.ndarray:
         """Return all rows, in the order of their ids."""
@@ -101,25 +98,5 @@ def _frames(table: SavedTable, numbers: pl.DataFrame) -> Iterator[pl.DataFrame]:
 
 
 @lru_cache(256)
-def _mapped(table: SavedTable) -> np.ndarray:
-    """By key. The kernel keeps in memory as much of the file as there is room for."""
-
-    def rows_of(file: IO[bytes]) -> np.ndarray:
-        file.flush()
-        (memory := mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).madvise(mmap.MADV_RANDOM)
-        return np.frombuffer(memory, np.float32).reshape(-1, table.width)
-
-    if not in_worker():
-        with tempfile.TemporaryFile() as unnamed:
-            unnamed.writelines(table._read(table._pieces))
-            return rows_of(unnamed)
-    worker = current_worker()
-    path = worker.scratch / f"table-{worker.node.incarnation}-{table._content}"  # It is never fsynced.
-    with path.with_suffix(".lock").open("ab") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not path.exists():
-            with (draft := path.with_suffix(".draft")).open("wb") as written:
-                written.writelines(table._read(table._pieces))
-            draft.rename(path)
-    with path.open("rb") as file:
-        return rows_of(file)
+def _copy_of(table: SavedTable) -> LocalCopy:
+    return LocalCopy(table.name, table._content, table.width, partial(table._read, table._pieces))

@@ -32,6 +32,11 @@ class Shard:
         self._source = saved, read
         vars(self).pop("arrays", None)
 
+    @property
+    def has_rows(self) -> bool:
+        """False after a restart, if the checkpoint did not keep those of this moment."""
+        return not self._source or self._source[0].blobs is not None
+
     @cached_property
     def arrays(self) -> list[np.ndarray]:
         """The values, and then the optimiser's state."""

@@ -59,6 +59,7 @@ class TableStates:
                 self._start_from_origin(table, origin, self._read_saved)
         elif initial := self._initial:
             if not (origin := initial.tables.get(name)):
+                table._is_afresh = True
                 return self._snapshots.tell(f"starts the table {name!r} afresh: run {initial.run} lacks it")
             if origin.width != table.width or origin.rows > table.rows:
                 self._refuse_misfit(table, origin)
@@ -66,6 +67,8 @@ class TableStates:
 
     def end_set_up(self) -> None:
         self._moment, self._first_rates = None, {name: table.rate for name, table in self.tables.items()}
+        for table in self.tables.values():
+            table._is_afresh = False
         if lacking := self._saved.get("now", {}).keys() - self.tables.keys():
             self._refuse(f"the checkpoint has the table {some_of(lacking)}, which set-up did not make")
         for name, saved in self._saved.get("now", {}).items():

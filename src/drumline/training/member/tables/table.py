@@ -66,6 +66,7 @@ class Table:
             "_unsent",
             "_updates",
             "_was_rate_set",
+            "_is_afresh",
         ),
     )
 
@@ -73,6 +74,7 @@ class Table:
         self._owner, self._name, self._columns, self._shard = owner, name, columns, shard
         self._bounds = [shard.layout.owned_by(rank, ranks).start for rank in range(ranks + 1)]
         self._rate = float(shard.optimiser.rate) if shard.optimiser else 0.0
+        self._is_afresh = False  # During set-up, if `init_from` has no table of this name.
         self._was_rate_set = False  # Since the last step of a PyTorch optimiser.
         self._updates = self._optimiser_steps = 0
         self._unsent: deque[tuple[Update, float, int]] = deque()  # Each with its rate and optimiser's step.

@@ -94,7 +94,8 @@ class Tables:
         keys, seeds = layout.owned_by(group.rank, group.size), [zlib.crc32(name.encode()), seed]
         table = Table(self, name, columns, Shard(layout, width, keys, optimiser, init, seeds), group.size)
         self.states.add(table)
-        if callable(init):  # What it refers to may have changed by the table's first use.
+        # What a function refers to may have changed by the table's first use.
+        if callable(init) and table._shard.has_rows:
             _ = table._shard.arrays
         return table
 

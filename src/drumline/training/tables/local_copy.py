@@ -1,0 +1,72 @@
+"""A saved table's copy on this machine's disk. The kernel keeps as much of it in memory as has room."""
+
+import fcntl
+import mmap
+import os
+import tempfile
+from collections.abc import Callable, Iterable
+from typing import IO
+
+import numpy as np
+
+from drumline.errors import DataLostError
+from drumline.runtime.context import current_worker, in_worker
+
+
+class LocalCopy:
+    """By key. Each row ends in its checksum, so a lookup reads no more of the disk to check it."""
+
+    def __init__(self, name: str, content: str, width: int, read: Callable[[], Iterable[bytes]]) -> None:
+        self._name, self._content, self._width, self._read = name, content, width, read
+        self._words: np.ndarray | None = None
+        self._inode: int | None = None
+
+    def take(self, keys: np.ndarray) -> np.ndarray:
+        for is_damaged in False, True:
+            if is_damaged or self._words is None:
+                self._words = self._open()
+            words = self._words.take(keys, 0)
+            if np.array_equal(_checksums(words[:, :-1], keys), words[:, -1]):
+                return words[:, :-1].copy().view(np.float32)
+        raise DataLostError(f"this machine's disk has twice changed its copy of the table {self._name!r}")
+
+    def _open(self) -> np.ndarray:
+        """Any copy but the one that this process had."""
+        if not in_worker():
+            with tempfile.TemporaryFile() as unnamed:
+                self._write(unnamed)
+                return self._map(unnamed)
+        worker = current_worker()
+        path = worker.scratch / f"table-{worker.node.incarnation}-{self._content}"  # It is never fsynced.
+        with path.with_suffix(".lock").open("ab") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            if path.exists() and path.stat().st_ino == self._inode:
+                path.unlink()
+            if not path.exists():
+                try:
+                    with (draft := path.with_suffix(".draft")).open("wb") as written:
+                        self._write(written)
+                    draft.rename(path)
+                finally:
+                    draft.unlink(missing_ok=True)
+            with path.open("rb") as file:
+                return self._map(file)
+
+    def _write(self, file: IO[bytes]) -> None:
+        first = 0
+        for blob in self._read():
+            words = np.frombuffer(blob, np.uint32).reshape(-1, self._width)
+            keys = np.arange(first, first := first + len(words))
+            file.write(np.column_stack([words, _checksums(words, keys)]).tobytes())
+        file.flush()
+
+    def _map(self, file: IO[bytes]) -> np.ndarray:
+        (memory := mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).madvise(mmap.MADV_RANDOM)
+        self._inode = os.fstat(file.fileno()).st_ino
+        return np.frombuffer(memory, np.uint32).reshape(-1, self._width + 1)
+
+
+def _checksums(words: np.ndarray, keys: np.ndarray) -> np.ndarray:
+    """Odd factors let no change of one word pass, and the key shows zeros or another row."""
+    factors = np.arange(1, 2 * words.shape[1], 2, dtype=np.uint32) * np.uint32(0x9E3779B1)
+    return np.asarray(words @ factors + ~keys.astype(np.uint32))
