@@ -66,3 +66,41 @@ def test_a_plot_has_a_curve_and_grid_lines_that_differ(served, page, answers, lo
     expect(page.locator("#plots .curve")).to_have_attribute("d", re.compile(r"^M60,138h0L[\d.]+,14h0$"))
     labels = page.locator("#plots text").all_text_contents()[:3]
     assert len(set(labels)) == 3 and "Infinity" not in labels
+
+
+def test_times_go_by_the_servers_clock(served, page):
+    status = copy.deepcopy(served[1])
+    status["jobs"][0] |= {"state": "running", "started_at": 0.5, "ended_at": None}
+    headers = {"Date": "Thu, 01 Jan 1970 00:00:11 GMT"}
+    page.route("**/api/status", lambda route: route.fulfill(json=status, headers=headers))
+    page.goto(served[0])
+    expect(page.locator("#jobs [data-heading=Took]")).to_have_text("11 s")
+
+
+def test_a_traceback_that_could_not_be_read_is_asked_for_again(served, page, answers):
+    page.route("**/api/tracebacks/j1", lambda route: route.fulfill(status=503), times=1)
+    page.goto(f"{served[0]}#job=j1")
+    expect(page.locator("#traceback")).to_have_text("first")
+
+
+def test_an_older_runs_error_does_not_stand_above_a_newer_jobs(served, page, answers):
+    [job], [gang] = answers["status"]["jobs"], answers["status"]["gangs"]
+    gang |= {"state": "failed", "error": "the older error"}
+    answers["status"]["jobs"].append(job | {"id": "j2"})
+    page.goto(served[0])
+    expect(page.locator("#failure")).to_contain_text("Why j2 failed")
+    assert page.locator("#run").is_hidden()
+
+
+def test_rounded_figures_and_deleted_checkpoints_say_so(served, page, answers):
+    metrics = {"rows": 123_655, "score": 0.99996, "rate": 0.25}
+    answers["status"]["gangs"][0] |= {"metrics": metrics, "is_deleted": True, "saved_step": None}
+    page.goto(f"{served[0]}#run=r1")
+    expect(page.locator("#gangs")).to_contain_text("rows 123,655, score ≈1, rate 0.25")
+    expect(page.locator("#run-title")).to_contain_text("checkpoint deleted")
+
+
+def test_a_run_whose_program_is_silent_is_marked(served, page, answers):
+    answers["status"]["gangs"][0] |= {"state": "running", "silent_s": 58}
+    page.goto(served[0])
+    expect(page.locator("#gangs .state")).to_have_text("silent")

@@ -227,6 +227,10 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
     for gang in gangs:
         if gang.move:
             print(f"Run {gang.name or gang.run} {gang.move}.")
+        if gang.silent_s:
+            print(
+                f"Run {gang.name or gang.run} is silent for {duration(gang.silent_s)}: its figures are old."
+            )
         if gang.idle_s:
             print(f"Run {gang.name or gang.run} has ended no step for {duration(gang.idle_s)}.")
         if gang.state == "running" and gang.members:

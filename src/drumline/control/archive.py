@@ -100,11 +100,12 @@ class Archive:
         if not (run := self._runs.get(id)):
             return
         run.stored_at, run.has_ended = self._outbox.now, has_ended
+        shown = run.progress.metrics if has_ended else {}  # The history may be ahead of its step.
         brief = replace(
             run.progress,
             members=run.progress.members[:MEMBERS_KEPT] if has_ended else [],
             nodes=run.progress.nodes[:NODES_KEPT] if has_ended else [],
-            metrics=run.metrics.latest(),
+            metrics={name: shown.get(name, value) for name, value in run.metrics.latest().items()},
             name=None,
         )
         self._outbox.save(ProgressRecord(id, brief, has_ended, self._wall_clock()))

@@ -197,7 +197,8 @@ class StatusBoard:
         if record.may_be_withdrawn and state == "finished":
             state = "running"
         is_moving = state == "running" and is_fresh and not progress.stall
-        is_moving = is_moving and not self._silence_s(self._jobs.all[record.job])
+        silent_s = self._silence_s(self._jobs.all[record.job]) if record.state == "open" else 0
+        is_moving = is_moving and not silent_s
         return GangStatus(
             run=record.id,
             job=record.job,
@@ -226,6 +227,7 @@ class StatusBoard:
             left_s=progress.left_s if is_moving else None,
             idle_s=progress.idle_s if is_moving else None,
             recent=progress.recent if is_moving else None,
+            silent_s=silent_s or None,
             overall=progress.overall,
             nodes=progress.nodes,
             slow_steps=progress.slow_steps,

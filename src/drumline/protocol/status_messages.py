@@ -206,6 +206,7 @@ class GangStatus(Struct):
     left_s: float | None = None
     idle_s: float | None = None  # Since the last step, if that is unusually long.
     recent: StepTimes | None = None  # The mean rank's.
+    silent_s: float | None = None  # Since its program last reported, if that is unusually long.
 
     @property
     def has_ended(self) -> bool:

@@ -15,7 +15,7 @@ const meter = (value, max, text) => [html("progress", { value, max: max || 1 }),
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state);
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
-const since = (time, item) => duration((item.ended_at ?? Date.now() / 1000) - time);
+const since = (time, item) => duration((item.ended_at ?? serverTime) - time);
 const took = (item) => item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");
 // The lowest comes first.
 const NODE_ORDERS = {
@@ -26,12 +26,17 @@ const NODE_ORDERS = {
   memory: (node) => node.spare_memory_bytes ?? Number.MAX_VALUE,
 };
 const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
+function reported(value) {
+  if (Number.isSafeInteger(value)) return count(value);
+  return `${Number(short(value, 4)) === value ? "" : "≈"}${short(value, 4)}`;
+}
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
 let failure = {}; // The failed job or run that is shown, with its traceback and log once they have come.
 let newestRefresh = 0;
 let updatedAt = null;
+let serverTime = Date.now() / 1000; // As of the last status. The browser's clock may be wrong.
 
 // What is chosen is in the address, such as #run=r2&compare=r1, so that every view has a link.
 const chosen = () => new URLSearchParams(location.hash.slice(1));
@@ -45,6 +50,7 @@ function link(kind, id, isShown, text) {
 async function get(path, waitMs = ANSWER_WAIT_MS) {
   const response = await fetch(`/api/${path}`, { signal: AbortSignal.timeout(waitMs) });
   if (!response.ok) throw new Error(await response.text());
+  if (path === "status") serverTime = Date.parse(response.headers.get("Date")) / 1000 + 0.5 || Date.now() / 1000;
   return response.json();
 }
 
@@ -73,10 +79,10 @@ function showSummary({ nodes, jobs, gangs, controllers }) {
 
 function showGangs(gangs, shown) {
   const lastValues = (gang) => Object.entries(gang.metrics)
-    .map(([name, value]) => `${name}\u00a0${value === null ? "not finite" : short(value, 4)}`).join(", ");
+    .map(([name, value]) => `${name}\u00a0${value === null ? "not finite" : reported(value)}`).join(", ");
   const headings = ["Run", "State", "Started", "Took", "Epoch", "Step", "ms/step", "Rows/s", "Left", "Last reported", ""];
   showTable("gangs", headings, gangs, (gang) => [
-    gang.run, link("run", gang.run, gang === shown, titleOf(gang)), state(gang.stall ? "stalled" : gang.idle_s ? "waiting" : gang.state),
+    gang.run, link("run", gang.run, gang === shown, titleOf(gang)), state(gang.silent_s ? "silent" : gang.stall ? "stalled" : gang.idle_s ? "waiting" : gang.state),
     date(gang.started_at), took(gang), epochOf(gang), count(gang.step),
     gang.recent && !gang.idle_s ? ms(stepOf(gang.recent)) : "", count(gang.rows_per_s) ?? "",
     gang.left_s === null ? "" : duration(gang.left_s), prose(lastValues(gang)),
@@ -100,7 +106,7 @@ function showRun(runs, job, events) {
   const facts = [
     `job ${gang.job}`, epochOf(gang) && `epoch ${epochOf(gang)}`, `generation ${gang.generation}`,
     !isOver(gang) && `${gang.slots_held} of ${gang.slots_needed} slots`,
-    gang.saved_step === null ? "nothing saved" : `step ${count(gang.saved_step)} saved on ${holders}`,
+    gang.is_deleted ? "checkpoint deleted" : gang.saved_step === null ? "nothing saved" : `step ${count(gang.saved_step)} saved on ${holders}`,
   ];
   show("run-title", `Run ${gang.name ?? gang.run}`, html("span", { class: "faint" }, facts.filter(Boolean).join(", ")));
   const trouble = gang.stall ? `Stalled: it waits for ${gang.stall}` : gang.state === "failed" && gang.error;
@@ -126,7 +132,7 @@ function showPlots(id, charts) {
 function showSteps({ gang, spans } = {}) {
   byId("steps").hidden = !gang?.overall;
   if (!gang?.overall) return;
-  const when = isOver(gang) ? "at the end" : gang.idle_s || gang.stall ? "before the wait" : "now";
+  const when = isOver(gang) ? "at the end" : gang.idle_s || gang.stall || gang.silent_s ? "before the wait" : "now";
   const slowest = gang.members.find(({ rank }) => rank === gang.slowest_rank);
   show("steps-title", "Where a step goes", slowest
     ? html("span", { class: "amber" }, `slowest ${when}: rank ${slowest.rank} on ${slowest.node}, with `,
@@ -168,7 +174,13 @@ function showFailure(gang, job) {
   if (failure.id !== id || failure.hasLog !== hasLog || failure.attempt !== job?.attempt) {
     const details = (failure = { id, hasLog, attempt: job?.attempt, scrolled: new Set(isCancelled ? ["traceback"] : []) });
     const load = (part, path) => get(path, LOG_WAIT_MS)
-      .catch((error) => `It could not be read: ${error.message}`).then((text) => (details[part] = text));
+      .then((text) => {
+        details[part] = text;
+        if (part === "log" || !isCancelled) details.scrolled.delete(part);
+      }, (error) => {
+        details[part] = `It could not be read yet: ${error.message}`;
+        setTimeout(() => failure === details && load(part, path), REFRESH_MS);
+      });
     load("traceback", `tracebacks/${id}`);
     if (hasLog) load("log", `jobs/${job.id}/log`);
   }
@@ -223,12 +235,13 @@ function showEvents(events) {
     (event) => [event.serial, date(event.time), event.kind, prose(event.subject), prose(event.text)], "Nothing has happened yet.");
 }
 
-// Until something is chosen, running work comes before an old run's job.
+// Until something is chosen, running work comes before an old run's job, and an old error is left out.
 function choose(gangs, jobs) {
   const [run, id] = [chosen().get("run"), chosen().get("job")];
   if (id) return [gangs.find((gang) => gang.job === id), jobs.find((job) => job.id === id)];
   const gang = run ? gangs.find((each) => each.run === run) : gangs[0];
-  return [gang, run || (gang && !isOver(gang)) ? jobs.find((job) => job.id === gang?.job) : jobs[0]];
+  if (run || (gang && !isOver(gang))) return [gang, jobs.find((job) => job.id === gang?.job)];
+  return [gang?.state === "failed" && gang.job !== jobs[0]?.id ? undefined : gang, jobs[0]];
 }
 
 function showProblem(text, isStale) {

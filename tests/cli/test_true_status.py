@@ -1,0 +1,65 @@
+"""The status says only what is known of programs that were run with `python`."""
+
+import os
+import signal
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from drumline.control.archive import Archive
+from drumline.control.schema import ProgressRecord
+from drumline.protocol.metric_history import MetricHistory, Series
+from drumline.protocol.status_messages import GangProgress
+from tests.support.waiting import wait_for
+
+TRAINS = """
+import os, time
+import drumline as dl
+print(os.getpid(), flush=True)
+dl.train(lambda gang: time.sleep(600), workers=1)
+"""
+
+
+def start_training(cluster):
+    program = cluster.start(cluster.write(TRAINS))
+    cluster.wait_for_status(lambda status: any(m["pid"] for gang in status["gangs"] for m in gang["members"]))
+    return int(wait_for(lambda: program.stdout.split(), "its process id")[0])
+
+
+def test_an_ended_runs_figures_are_stored_with_their_own_step():
+    saved = []
+    archive = Archive(SimpleNamespace(now=0, save=saved.append, delete=lambda *_: None), {}, time.time)
+    archive.note_progress(GangProgress("r1", step=350, metrics={"loss": 350}), has_ended=False)
+    archive.note_metrics("r1", MetricHistory(0, {"loss": Series(1, [360], [360])}), has_ended=True)
+    [stored] = (each.progress for each in saved if isinstance(each, ProgressRecord))
+    assert (stored.step, stored.metrics) == (350, {"loss": 350})
+
+
+def test_a_paused_programs_run_is_marked_as_silent(make_cluster):
+    pid = start_training(cluster := make_cluster(nodes=2, slots=1))
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        cluster.wait_for_status(lambda status: status["gangs"][0]["silent_s"])
+        assert "its figures are old" in cluster.cli("status").stdout
+    finally:
+        os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python does not tell `atexit` the exit code")
+def test_a_program_that_exits_with_3_is_not_called_finished(make_cluster):
+    cluster = make_cluster(nodes=1, slots=1)
+    cluster.run(cluster.write("import sys, drumline\ndrumline.connect()\nsys.exit(3)"), check=False)
+    cluster.wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
+    assert cluster.status()["jobs"][0]["state"] != "finished"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end is dated when it is noticed")
+def test_a_program_that_ended_while_the_cluster_was_down_is_not_dated_at_up(make_cluster):
+    pid = start_training(cluster := make_cluster(nodes=2, slots=1))
+    cluster.down()
+    os.kill(pid, signal.SIGKILL)
+    ended_by = time.time()
+    cluster.up()
+    cluster.wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
+    assert (cluster.status()["jobs"][0]["ended_at"] or 0) <= ended_by
