@@ -127,8 +127,8 @@ class Destination:
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
             return list(chain.from_iterable(threads.map(self.s3.delete_many, batches)))
 
-    def check_conditional_writes(self, scratch: str) -> None:
-        """Without them, two writers could both win. A rival may delete the file between two requests."""
+    def check_store(self, scratch: str) -> None:
+        """Without conditional writes, two writers could both win. A rival may delete the file meanwhile."""
         if not self.s3:
             return
         with contextlib.suppress(ExistsError):
@@ -138,6 +138,7 @@ class Destination:
                 "the store ignores `If-None-Match: *`, without which two writers could mix their rows. "
                 "Nothing was written. Use a store or gateway that honours it"
             )
+        self.s3.delete(scratch)  # A user who may not would leave markers in the table.
 
     def make_folder(self, path: str) -> None:
         if not self.s3:

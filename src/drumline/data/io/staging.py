@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.receipts import receipt_at
+from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.slips import slip_at
 from drumline.data.io.storage import absolute_path
 from drumline.data.io.written_names import STAGING, is_part, marked_by, written_by
@@ -87,7 +88,7 @@ class Staging:
         self.files.make_folder(self.path)
         self.files.write(self._path_of(OPEN), b"")
         self.files.write_draft(self._path_of(_READY_REFUSAL), os.path.basename(VERDICT), _REFUSAL)
-        self.files.check_conditional_writes(self._path_of("probe"))
+        self.files.check_store(self._path_of("probe"))
 
     def marker_text(self, folder: str) -> bytes:
         """Its last line leads from the marker's folder, which is relative to the table, to the plan."""
@@ -107,6 +108,15 @@ class Staging:
         if self.names() & {OPEN, VERDICT} != {OPEN}:  # A rival may have missed a marker that was on its way.
             self._unmark()
             return False
+        try:
+            return self._propose(plan, spread)
+        except OSError as error:
+            raise OSError(
+                f"{error}. The write may have been made, since the next reader or writer completes a commit "
+                "that was decided. Read the folder before you repeat it"
+            ) from error
+
+    def _propose(self, plan: CommitPlan, spread: Callable[[Moves], None] | None) -> bool | None:
         if self._carry_out(verdict := self._decide(msgspec.json.encode(plan)), spread):
             return True
         if plan.receipt in (table := self._stamps()):
@@ -292,7 +302,14 @@ def finish_committed(files: Destination, staging: str) -> bool:
             return False
     except PermissionError:  # Its markers still keep this reader from a mixture.
         return False
-    Staging(files, staging).settle()
+    try:
+        Staging(files, staging).settle()
+    except (PermissionError, BadKeysError):  # Its writer may be alive, and has the rights.
+        deadline = time.monotonic() + LONGEST_WAIT_S
+        while files.read(f"{staging}/{OPEN}") is not None:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
     return True
 
 
