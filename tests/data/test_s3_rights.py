@@ -31,6 +31,16 @@ def test_a_failed_write_says_if_it_may_have_been_made(connected, s3_store, table
     assert ("may have been made" in str(failure.value)) == is_made == ("a0" not in table.read())
 
 
+@pytest.mark.parametrize("earlier", [[], [(500, "InternalError")]])
+def test_a_refused_verdict_leaves_doubt_only_after_an_unclear_try(s3_store, table, earlier):
+    write, answers = table.begin("b0"), iter(earlier)
+    write.close(["day=1/1.staged"], None)
+    s3_store.refuse = lambda request: next(answers, DENIED) if request.key.endswith("plan.json") else None
+    with pytest.raises(OSError, match="AccessDenied") as failure:
+        write.commit()
+    assert ("may have been made" in str(failure.value)) == bool(earlier)
+
+
 def test_a_user_who_may_not_delete_is_refused_before_the_table_changes(s3_store, table):
     before = table.raw()
     s3_store.refuse = lambda request: DENIED if request.action == "DELETE" else None

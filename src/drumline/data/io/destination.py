@@ -16,6 +16,10 @@ from drumline.data.io.s3_errors import BadKeysError, ExistsError
 from drumline.durable import make_folder, sync
 
 
+class NotStoredError(BadKeysError):
+    """The store has refused every try to write a file."""
+
+
 class Entry(NamedTuple):
     """A file, a folder, or a symbolic link to either."""
 
@@ -77,8 +81,12 @@ class Destination:
         """
         folder, name = os.path.split(path)
         if self.s3:
-            with contextlib.suppress(ExistsError):
+            try:
                 self.s3.write(path, data, if_new=True)
+            except ExistsError:
+                pass
+            except BadKeysError as error:
+                raise error if error.may_have_happened else NotStoredError(*error.args) from None
             return self.read(path)
         with contextlib.suppress(FileNotFoundError):
             if self.read(f"{draft}/{name}") != data:

@@ -124,7 +124,7 @@ class S3Client:
         """Pauses are drawn from the whole of a growing range, so that executors do not return in step."""
         started, login, pause_s = time.monotonic(), self._settings.login, _FIRST_PAUSE_S
         refused: AccessKeys | None = None
-        renewals, retries, has_told = 0, itertools.count(), False
+        renewals, retries, has_told, is_in_doubt = 0, itertools.count(), False, False
         while True:
             keys = None
             try:
@@ -134,13 +134,15 @@ class S3Client:
                 self._has_answered, self._has_given_up = True, False
                 _answered.add(self._settings.endpoint)
                 return result
-            except BadKeysError:
+            except BadKeysError as refusal:
+                refusal.may_have_happened = is_in_doubt
                 if keys is None and login and look_again(login):
                     continue
                 if keys in (None, refused) or (renewals := renewals + 1) > _RENEWALS:
                     raise
                 refused = keys
             except (BusyError, NoAnswerError) as error:
+                is_in_doubt = True
                 self._has_answered |= isinstance(error, BusyError)
                 if not self._may_retry(next(retries), waited_s := time.monotonic() - started):
                     self._has_given_up = True

@@ -30,6 +30,8 @@ class ExistsError(S3Error):
 class BadKeysError(S3Error):
     """The keys have expired, are wrong, or lack the right."""
 
+    may_have_happened = True  # An earlier try of the request got no clear answer.
+
 
 class BusyError(S3Error):
     """The server is throttling or failing."""

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec import Struct
 
-from drumline.data.io.destination import Destination, Entry
+from drumline.data.io.destination import Destination, Entry, NotStoredError
 from drumline.data.io.receipts import receipt_at
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.slips import slip_at
@@ -110,6 +110,8 @@ class Staging:
             return False
         try:
             return self._propose(plan, spread)
+        except NotStoredError:
+            raise
         except OSError as error:
             raise OSError(
                 f"{error}. The write may have been made, since the next reader or writer completes a commit "
