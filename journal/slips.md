@@ -13,4 +13,4 @@ These were weighed, and not built.
 
 **The choice.** An empty file in each partition gives the write and the number of its files there. On S3 it also names the write whose files it replaced. It enters and leaves through the commit's plan, whose format is unchanged. Whoever drops or restores a folder takes its slip along, so each folder is judged by itself.
 
-**The cost** is one more empty file to write, move and list for each partition. It was not timed.
+**The cost** is one more empty file to write, move and list for each partition. It was not timed. An independent check (a model) found that DuckDB's glob `table/*/*` now meets a slip and fails, as `table/*` always did on a receipt. It must end in `.parquet`.

@@ -6,6 +6,6 @@
 
 **Cause.** PyTorch compiles for fixed shapes until a process meets a second one, such as the gang's short batch. A new process began with the fixed kernel again, which rounds differently.
 
-**Fix.** Members turn `automatic_dynamic_shapes` off, so a shape always has the same kernel. Each short batch's length costs a compilation, where all shared one. Past its limit of kernels PyTorch would run new shapes uncompiled, which also goes by history. So that limit rises from 8 to 64 and is an error, which advises `dynamic=True`. `deterministic=False` leaves PyTorch's defaults. A dynamic kernel may still be tuned to the first size that it meets. That was not tested.
+**Fix.** Members turn `automatic_dynamic_shapes` off, so a shape always has the same kernel. Each short batch's length costs a compilation, where all shared one. Past its limit of kernels PyTorch would run new shapes uncompiled, which also goes by history. So that limit rises from 8 to 64 and is an error, which advises `dynamic=True`. `deterministic=False` leaves PyTorch's defaults. An independent check (a model) found that `dynamic=True` went by history too, if two lengths were equal at first. So `use_duck_shape` is off as well.
 
 **Test.** `tests/training/test_torch_compile.py`.

@@ -156,15 +156,17 @@ def test_a_partition_that_was_replaced_by_hand_is_read(s3_store, in_s3, removed,
     assert in_s3.ids() == [1, 2]
 
 
+@pytest.mark.parametrize("has_slip", [False, True])
 @pytest.mark.parametrize("doubt", ["emptied", "of 0.6.0", "replaced twice"])
-def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, doubt):
+def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, doubt, has_slip):
     in_s3.write(days(a=1), partition_by="day")
+    slips = objects_in(s3_store, "t/day=a/.drumline-slip-") if has_slip else {}
     [(key, data)] = in_s3.parts().items()
     for _ in range(1 + (doubt == "replaced twice")):
         in_s3.write(days(b=2) if doubt == "emptied" else days(a=2), partition_by="day", overwrite=True)
     if doubt == "of 0.6.0":
         remove(s3_store, ".drumline-slip-")
-    s3_store.objects[key] = data
+    s3_store.objects |= slips | {key: data}
     with pytest.raises(dl.InputError, match=f"{key} .* rename"):
         in_s3.ids()
     s3_store.objects["t/day=a/restored.parquet"] = s3_store.objects.pop(key)

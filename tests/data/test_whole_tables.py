@@ -46,6 +46,12 @@ def test_no_folder_of_another_formats_table_is_read(tmp_path, log, source):
         dl.read_parquet(tmp_path / source)
 
 
+def test_a_users_own_metadata_is_no_tables_log(tmp_path):
+    write(tmp_path / "metadata/trips.metadata.json", "{}")
+    dl.range(5).write_parquet(tmp_path / "out/scores")
+    assert dl.read_parquet(tmp_path / "out/scores").count() == 5
+
+
 def by_day(days):
     return dl.from_polars(pl.DataFrame({"day": days, "n": days}))
 

@@ -56,3 +56,15 @@ def test_too_many_shapes_are_refused_and_the_advice_works():
     with pytest.raises(Exception, match=r"torch.compile\(model, dynamic=True\)"):
         dl.train(lambda gang: fit(gang, None), workers=1)
     assert dl.train(lambda gang: fit(gang, True), workers=1).values == [4950]
+
+
+def test_a_dynamic_kernel_does_not_tie_lengths_that_were_equal_at_first():
+    def fit(gang):
+        import torch
+
+        graphs = []
+        compiled = torch.compile(lambda x: x.sum(), dynamic=True, backend=lambda g, _: graphs.append(g) or g)
+        compiled(torch.ones(8, 8)), compiled(torch.ones(5, 8))
+        return len(graphs)
+
+    assert dl.train(fit, workers=1).values == [1]

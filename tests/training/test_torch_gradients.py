@@ -132,3 +132,36 @@ def test_one_module_accumulates_while_another_is_averaged_in_every_step():
         return slow.weight.grad.item() - wanted
 
     assert abs(dl.train(two_paces, dl.range(11), workers=2, shuffle=False).values[0]) < 1e-4
+
+
+def gap_after(gang, skips=False, sums_losses=False):
+    import torch
+
+    from drumline.torch import average_gradients
+
+    model, wanted, total = torch.nn.Linear(1, 1, bias=False), 0, 0
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(4):
+            ids = torch.from_numpy(batch["id"].astype("float32"))[:, None].square()
+            is_skipped = skips and gang.rank == 1 and gang.step < 2
+            wanted += torch.cat(gang.all_gather(ids * (not is_skipped))).mean().item()
+            if sums_losses:
+                total += model(ids).mean()
+            elif not is_skipped:
+                model(ids).mean().backward()
+        if sums_losses:
+            total, _ = 0, total.backward()
+        average_gradients(gang, model)
+    return abs(model.weight.grad.item() / wanted - 1)
+
+
+@pytest.mark.parametrize("rows", [24, 21])
+def test_a_rank_may_skip_backward_passes(rows):
+    assert dl.train(lambda gang: gap_after(gang, skips=True), dl.range(rows), workers=2).values[0] < 1e-5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like one mean over the joined batches"
+)
+def test_the_batches_losses_are_added_up_for_one_pass():
+    assert dl.train(lambda gang: gap_after(gang, sums_losses=True), dl.range(21), workers=2).values[0] < 1e-5

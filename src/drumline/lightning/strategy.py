@@ -10,7 +10,6 @@ from lightning.pytorch.trainer.states import TrainerFn
 
 from drumline.lightning.logs import batch_rows
 from drumline.torch import average_gradients, weigh_by_rows
-from drumline.torch.accumulation import is_weighed_already
 from drumline.training.member.handle import Gang
 
 
@@ -30,6 +29,8 @@ class _Strategy(DDPStrategy):
         )
         if trainer.state.fn == TrainerFn.FITTING or is_scored:
             self.warm_start(self.lightning_module)
+        if trainer.state.fn == TrainerFn.FITTING and self.lightning_module.automatic_optimization:
+            self._gang._tracker.gradient_weights.leave_shares_to_loop()
         super().setup(trainer)
 
     def _setup_model(self, model: torch.nn.Module) -> torch.nn.parallel.DistributedDataParallel:
@@ -47,11 +48,7 @@ class _Strategy(DDPStrategy):
             if 0 < min(lengths) < max(lengths):
                 closure_loss = closure_loss * (rows * gang.size / sum(lengths))
                 gang._tracker.gradient_weights.add_batch(max(lengths) - rows)
-        before = is_weighed_already.set(module.automatic_optimization)
-        try:
-            return super().backward(closure_loss, *arguments, **options)
-        finally:
-            is_weighed_already.reset(before)
+        return super().backward(closure_loss, *arguments, **options)
 
     def post_backward(self, closure_loss: torch.Tensor) -> None:
         """DDP averages only the parameters that were trainable when it wrapped the model."""

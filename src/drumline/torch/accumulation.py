@@ -1,11 +1,10 @@
 """Gives each accumulated batch its own share, though a rank's gradients are averaged with one weight.
 
-That weight is the first batch's. The gradients of a later one are scaled as they arrive, if the rank has
+That weight is its first pass's. The gradients of a later one are scaled as they arrive, if the rank has
 another share of its rows. Only parameters that are averaged by rows may be touched: see journal/bugs.
 """
 
 from collections.abc import Callable, Iterable
-from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial, wraps
 from typing import Any
@@ -18,7 +17,6 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from drumline.training.member.loop.gradient_weights import GradientWeights
 
-is_weighed_already = ContextVar("is_weighed_already", default=False)  # By whoever owns the loop.
 _BY_ROWS = "_is_averaged_by_rows"  # As a parameter's attribute, it is carried across a restart.
 _hooked: set[int] = set()  # A pass may run within another.
 _debts: Any = WeakIdKeyDictionary()
@@ -40,7 +38,7 @@ def follow_backward_passes() -> None:
 
     @wraps(backward)
     def weighed(tensors: Any, *arguments: Any, **options: Any) -> None:
-        weights = None if is_weighed_already.get() else GradientWeights.of_this_member
+        weights = GradientWeights.of_this_member
         if not weights or ((factor := weights.begin_backward()) == 1 and not _debts):
             return backward(tensors, *arguments, **options)
         _scaling(partial(backward, tensors, *arguments, **options), _leaves(tensors), factor)

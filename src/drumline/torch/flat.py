@@ -19,7 +19,7 @@ def flat_size(like: Tensor) -> int:
     return like.numel() * (1 + like.is_complex())
 
 
-def flatten(like: Tensor, gradient: Tensor, factor: int, span: np.ndarray) -> None:
+def flatten(like: Tensor, gradient: Tensor, factor: float, span: np.ndarray) -> None:
     _shaped_like(like, span).copy_(gradient.detach())
     torch.from_numpy(span).mul_(factor)
 

@@ -112,7 +112,7 @@ def _own_rows(table: Term) -> np.ndarray:
     return np.arange(len(table.like) if gradient is not None and gradient.layout == torch.strided else 0)
 
 
-def _add_rows(span: np.ndarray, gradient: Tensor, ids: np.ndarray | None, weight: int) -> None:
+def _add_rows(span: np.ndarray, gradient: Tensor, ids: np.ndarray | None, weight: float) -> None:
     """Onto zeros and in their order, as a dense backward pass does. `coalesce` would sort them first."""
     at, width = gradient._indices()[0].numpy(), prod(gradient.shape[1:])
     places = torch.from_numpy(at if ids is None else ids.searchsorted(at))

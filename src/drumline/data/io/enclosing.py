@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from posixpath import basename, dirname
@@ -17,6 +18,7 @@ _TABLES = {
     "_spark_metadata": ("the output of a Spark stream", "Export it with Spark"),
     "metadata": ("an Iceberg table", "Read it with dl.read_iceberg"),
 }
+_ICEBERG_FILE = re.compile(r"(v?\d+|[0-9a-f]{8})[-.](.*\.)?metadata\.json")  # By version, or by UUID.
 
 
 class LoggedTable(NamedTuple):
@@ -33,7 +35,7 @@ def table_with_log(log: str, names_in: Callable[[str], Iterable[str]]) -> Logged
     """The table that keeps its log in this folder, which exists."""
     if (name := basename(log)) not in _TABLES:
         return None
-    if name == "metadata" and not any(".metadata.json" in each for each in names_in(log)):
+    if name == "metadata" and not any(_ICEBERG_FILE.match(basename(each)) for each in names_in(log)):
         return None
     return LoggedTable(log, *_TABLES[name])
 

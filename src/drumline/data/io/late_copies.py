@@ -12,7 +12,7 @@ from drumline.data.io.enclosing import upwards
 from drumline.data.io.receipts import receipt_at
 from drumline.data.io.slips import Slip
 from drumline.data.io.storage import File
-from drumline.data.io.written_names import WriteId, marked_by, written_by
+from drumline.data.io.written_names import WriteId, marked_by, writes_among, written_by
 
 LATEST_LANDING_NS = 3600 * 10**9  # A file that comes later than this was put there on purpose.
 
@@ -39,15 +39,18 @@ def find(
             in_folder[receipt.folder].append(made[receipt.write])
     counts = Counter((dirname(part.path), written_by(part.path)) for part in parts)
     successors = {(slip.folder, slip.replaced): slip for slip in slips}
+    whole = {write for write, missing in writes_among(part.path for part in parts).items() if not missing}
     vouched = {(slip.folder, slip.write) for slip in slips}
 
     def may_be_replaced(part: File, own: _Made) -> bool:
         """Release 0.6.0 left no slips, and each write takes out those of the one before."""
         folder = dirname(part.path)
+        may_be_restored = (folder, own.write) in vouched  # In the place of files that another write lacks.
         return any(
             own.at_ns <= other.at_ns
             if counts[folder, other.write]
             else own.at_ns < min(other.at_ns, part.modified_ns)
+            and (other.write in whole or not may_be_restored)
             for above in upwards(folder)
             for other in in_folder[above]
             if other.number > own.number
@@ -60,11 +63,10 @@ def find(
             continue
         place = dirname(part.path), own.write
         if not (slip := successors.get(place)):
-            if place not in vouched and may_be_replaced(part, own):
+            if may_be_replaced(part, own):
                 found.doubtful.add(part.path)
         elif not slip.parts:
-            if place not in vouched:
-                found.doubtful.add(part.path)
+            found.doubtful.add(part.path)
         elif counts[slip.folder, slip.write] == slip.parts:
             (found.doubtful if place in vouched else found.certain).add(part.path)
     return found

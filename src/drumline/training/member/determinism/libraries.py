@@ -1,6 +1,7 @@
 """Keeps what a library computes or pickles from depending on the process that it runs in."""
 
 import copyreg
+import importlib
 from typing import Any
 
 from drumline.runtime.on_import import on_import
@@ -30,6 +31,8 @@ def _compile_each_shape(dynamo: Any) -> None:
     config = dynamo.config
     config.automatic_dynamic_shapes, config.fail_on_recompile_limit_hit = False, not config.suppress_errors
     config.recompile_limit = max(config.recompile_limit, MOST_KERNELS)
+    # A dynamic kernel would take lengths that were equal in its first call for one.
+    importlib.import_module("torch.fx.experimental._config").use_duck_shape = False  # type: ignore[attr-defined]
     # A function may ask for `suppress_errors` later, which PyTorch would refuse beside the setting above.
     dynamo.eval_frame.check_for_incompatible_configs = lambda: None
 

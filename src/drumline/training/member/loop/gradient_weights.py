@@ -3,11 +3,13 @@
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
+Gather = Callable[[tuple[int, bool]], list[tuple[int, bool]]]
+
 
 class Weight(NamedTuple):
     """The mean is the sum of the ranks' gradients times `factor`, divided by the sum of their `rows`."""
 
-    factor: int
+    factor: float
     rows: int
 
 
@@ -24,28 +26,29 @@ class Share(NamedTuple):
 class GradientWeights:
     """Counts a rank's rows between averagings. The count is saved, so a restart gives the same weights."""
 
-    of_this_member: ClassVar["GradientWeights | None"] = None
+    of_this_member: ClassVar["GradientWeights | None"] = None  # Unless backward passes are not followed.
 
     def __init__(self) -> None:
         self._pending_rows: int | None = None  # None if no batch has begun since the last averaging.
-        self._rows_before: int | None = None  # The same, before the batch in hand.
+        self._rows_before: int | None = None  # The same, before the newest batch.
         self._first_step: int | None = None
         self._weight = Weight(0, 0)  # In the last averaging.
         self._flushed: set[int] | None = None  # The modules that had that weight, if it was outside a batch.
         self._share: Callable[[], Share | None] = lambda: None
         self.first: Share | None = None  # The first batch with a backward pass since the last averaging.
-        self._is_past_first = self._is_accumulated = False
+        self._is_past_first = False
         self.has_debts = self.has_lost_debts = False  # See `drumline.torch.accumulation`.
 
     def follow(self, share: Callable[[], Share | None]) -> None:
         """`share` gives that of the training batch in hand."""
         self._share, GradientWeights.of_this_member = share, self
 
+    def leave_shares_to_loop(self) -> None:
+        GradientWeights.of_this_member = None
+
     def add_batch(self, rows: int) -> None:
         self._rows_before, self._pending_rows = self._pending_rows, (self._pending_rows or 0) + rows
         self._is_past_first = self.first is not None
-        if not self._pending_rows and not self.first:  # The loop may skip the pass that other ranks make.
-            self.first = self._share()
 
     def take_back_batch(self) -> None:
         self._pending_rows = self._rows_before
@@ -54,19 +57,16 @@ class GradientWeights:
         """The factor for this pass's gradients."""
         if self._pending_rows is None or not (share := self._share()) or not share.total:
             return 1
-        first = self.first = self.first or share
-        self._is_accumulated |= self._is_past_first
-        return share.own * first.total / (share.total * max(first.own, 1)) if self._is_past_first else 1
+        first = self.first = self.first or (share if share.own else None)
+        return share.own * first.total / (share.total * first.own) if first else 1
 
     def end_accumulation(self) -> None:
-        self.first = None
-        self._is_past_first = self._is_accumulated = False
+        self.first, self._is_past_first = None, False
 
-    def take(self, module_id: int, in_batch: bool) -> Weight:
+    def take(self, module_id: int, in_batch: bool, gather: Gather) -> Weight:
         """Several modules that are averaged with no batch between them get the same weight."""
-        if (rows := self._pending_rows) is not None:
-            first = self.first if self._is_accumulated else None
-            self._weight = Weight(max(first.own, 1), first.own) if first else Weight(rows, rows)
+        if self._pending_rows is not None:
+            self._weight = self._weigh(self._pending_rows, gather)
             self._pending_rows, self._flushed = None, None if in_batch else set()
             self.has_debts = self.has_lost_debts = False
             self.end_accumulation()
@@ -78,6 +78,14 @@ class GradientWeights:
         self._flushed.add(module_id)
         return self._weight
 
+    def _weigh(self, rows: int, gather: Gather) -> Weight:
+        """A rank that has skipped passes cannot tell by itself whether the loop makes one for each batch."""
+        if self._rows_before is not None and self.of_this_member:
+            counts, have_accumulated = zip(*gather((rows, self._is_past_first)), strict=True)
+            if any(have_accumulated) and len(set(counts)) > 1:
+                return Weight(sum(counts) * self.first.own / self.first.total if self.first else 0, rows)
+        return Weight(rows, rows)
+
     def is_first(self, step: int) -> bool:
         """Note an averaging in this step, and say whether no earlier step had one."""
         if self._first_step is None:
@@ -86,13 +94,15 @@ class GradientWeights:
 
     def state(self) -> tuple[Any, ...]:
         counts = self._pending_rows, self._first_step
-        has_debts = self.has_debts or self.has_lost_debts
-        return (*counts, *self.first, self._is_accumulated, has_debts) if self.first else counts
+        if self._pending_rows is None:
+            return counts
+        first, has_debts = self.first and tuple(self.first), self.has_debts or self.has_lost_debts
+        return *counts, self._rows_before, first, self._is_past_first, has_debts
 
     def restore(self, state: tuple[Any, ...] | None) -> None:
         """Checkpoints of 0.1.0 and 0.2.0 have no state, and are past their first step."""
         self._pending_rows, self._first_step, *accumulation = state or (None, -1)
         self.end_accumulation()
         if accumulation:
-            own, total, self._is_accumulated, self.has_lost_debts = accumulation
-            self.first = Share(own, total)
+            self._rows_before, first, self._is_past_first, self.has_lost_debts = accumulation
+            self.first = first and Share(*first)
