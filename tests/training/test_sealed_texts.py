@@ -90,6 +90,22 @@ def test_nor_is_one_that_is_a_dicts_key():
     )
 
 
+def test_nor_is_the_digest_of_one_that_a_schedulers_function_can_reach():
+    def fit(gang):
+        import torch
+
+        config = {"login": "open sesame", "decay": 0.5}
+        scheduler = torch.optim.lr_scheduler.LambdaLR(
+            torch.optim.SGD([torch.ones(1)]), lambda _: config["decay"]
+        )
+        for _ in gang.epochs(1):
+            gang.report(rate=scheduler.get_last_lr()[0])
+        return [str(mark) for marks in gang._tracker._schedulers.lambdas.values() for mark in marks]
+
+    [marks], stored = dl.train(fit, workers=1, name="lambda").values, stored_in("lambda")
+    assert marks and not any(int(mark).to_bytes(8, "little") in stored for mark in marks)
+
+
 def test_another_token_needs_the_old_one_to_notice_an_edit():
     train("rebuilt", 1)
     with pytest.raises(dl.ResumeError, match=r"fit\.login.*DRUMLINE_OLD_TOKEN"):

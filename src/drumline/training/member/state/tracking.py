@@ -303,9 +303,9 @@ class Tracker:
                 changed = [name for name in loaded if now[name] != loaded[name]]
                 self._load_tracked(saved, point, self._unpack(saved, changed))
         if self._schedulers and saved.set_up and (self._is_resumed or self.resize):
-            self._schedulers.follow_edits(
-                (set_up := unpack(saved.set_up, self._blobs))["schedulers"], set_up.get("lambdas", {})
-            )
+            lambdas = (set_up := unpack(saved.set_up, self._blobs)).get("lambdas")
+            lambdas = sealing.unseal_object(lambdas, "marks") if type(lambdas) is list else lambdas
+            self._schedulers.follow_edits(set_up["schedulers"], lambdas or {})
         elif self._schedulers and self._tracked_wins:
             self._schedulers.follow_unrecorded_edits()
         if with_generators:
@@ -426,7 +426,7 @@ class Tracker:
                 "given": self._given,
                 "schedulers": self._schedulers.first,
                 "figures": self._figures,
-                "lambdas": self._schedulers.lambdas,
+                "lambdas": sealing.seal_object(self._schedulers.lambdas, "marks"),
             }
             state = replace(state, set_up=pack(set_up, "the constants of set-up", blobs))
         if (initial := self.initial) and self._has_looped:
