@@ -6,6 +6,6 @@
 
 **Cause.** Credentials were told by a word anywhere in a name, clock readings and addresses by their size, and the generation by how far a number had risen.
 
-**Fix.** Each exemption needs evidence. A time must lie within each start's own span of the clock, or the same distance after it. An address must be mapped in its process. `gang.generation` gives set-up a subclass of `int`, so a copy is known from an equal number: comparing values would still have taken a count that goes from 0 to 1. Credentials go by listed names, and a text that holds one must be equal apart from it. `*_TOKEN` counts only in the environment, because of `pad_token`. The program prints what stayed new. The cost is that `gang.generation + 1` now gets its first value back.
+**Fix.** Each exemption needs evidence. A time must lie within each start's own span of the clock, or the same distance after it. An address must be mapped in its process. A number must equal the generation at both starts, and set-up must have assigned from it, not just printed or tested it. A subclass of `int` told a copy exactly, but msgspec refused to encode it, so it was taken out again. Credentials go by listed names, and a text that holds one must be equal apart from it. `*_TOKEN` counts only in the environment, because of `pad_token`. The program prints what stayed new. The cost is that `gang.generation + 1` now gets its first value back.
 
 **Test.** `tests/training/test_what_stays_new.py`.

@@ -60,9 +60,10 @@ def test_other_workers_keep_a_sum_of_equal_counts():
 
 
 @known("it looks like the name of a log of this generation")
-def test_a_text_whose_number_rose_with_the_printed_generation_comes_back(tmp_path):
+def test_a_text_whose_number_rose_with_a_copy_of_the_generation_comes_back(tmp_path):
     def fit(gang):
-        print(gang.generation)
+        generation = gang.generation
+        print(generation)
         (tmp_path / (version := f"v{len(list(tmp_path.iterdir()))}")).touch()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):

@@ -20,9 +20,13 @@ def test_a_count_that_rose_with_the_printed_generation_comes_back(tmp_path, firs
         print("generation", gang.generation)
         version = first + len(list(tmp_path.glob(f"{gang.rank}-*")))
         (tmp_path / f"{gang.rank}-{version}").touch()
-        return version, gang.generation
+        return version, f"v{version}"
 
-    assert restarted(make, f"version {first}") == (f"({first}, 0)", f"({first}, 1)")
+    assert restarted(make, f"version {first}") == (f"({first}, 'v{first}')",) * 2
+
+
+def test_a_copy_of_the_generation_is_a_plain_integer_and_stays_new():
+    assert restarted(lambda gang: gang.generation, "copy", lambda n: (n, type(n))) == ((0, int), (1, int))
 
 
 @pytest.mark.parametrize("days", [-7, 7])

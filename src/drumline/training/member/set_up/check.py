@@ -4,6 +4,7 @@ import ctypes
 import sys
 from collections.abc import Hashable, Mapping
 from functools import partial
+from types import FrameType
 from typing import Any
 
 from xxhash import xxh3_64_hexdigest
@@ -75,7 +76,8 @@ class SetUpCheck:
         self._has_edited_value = False
         self._tracked_memory: set[Hashable] = set()
         self._settings: dict[str, Any] = {}
-        self.told: dict[str, int] = {}  # What set-up has read of `gang.step` and `gang.generation`.
+        self.knows_restart = False  # Whether set-up has read `gang.step` or `gang.generation`.
+        self._told: dict[str, int] = {}  # Those of them that may be in its variables.
         self._batch_size = resumption.position.batch_size if resumption else None
         self._rows_in_step = self._first.get("workers", 0) * (self._batch_size or 0)
         self._sizes: dict[str, tuple[str, str]] = {}  # As `Edits` has them.
@@ -86,9 +88,10 @@ class SetUpCheck:
         if self._earlier_look is not None:  # So that memory which nothing has written differs again.
             ctypes.CDLL(None).mallopt(_M_PERTURB, 0x5A)
 
-    @property
-    def knows_restart(self) -> bool:
-        return bool(self.told)
+    def tell(self, name: str, value: int, reader: FrameType) -> None:
+        self.knows_restart = True
+        if name not in self._told and own_values.is_assigning(reader):
+            self._told[name] = value
 
     @property
     def first_limits(self) -> Limits:
@@ -106,7 +109,9 @@ class SetUpCheck:
         code = LoopCode(self._tracker.carrier.labelled_calls())
         self._settings = terms.settings | code.digests()
         self._now = self._record(keeps_values=True)
-        process = own_values.this_process(self._began, self.told, self._spec.program_began, self._now.objects)
+        process = own_values.this_process(
+            self._began, self._told, self._spec.program_began, self._now.objects
+        )
         late = self._tracker.carrier.baseline.late
         late.expect(late_imports.unimported_behind(step for node in self._now.nodes for step in node.edges))
         if self._is_resumed:

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import dis
 import math
 import os
 import re
@@ -9,6 +10,7 @@ import socket
 import time
 from collections.abc import Iterable
 from pathlib import PurePath
+from types import FrameType
 from typing import Any, NamedTuple
 
 from drumline.training.member.carried.mappings import is_address
@@ -19,22 +21,13 @@ Clocks = tuple[float, float]  # The time of day, and the monotonic one.
 _UNITS = (1, 1e3, 1e9), (1, 1e9)  # In which each may be read, per second.
 
 
-class Generation(int):
-    """What `gang.generation` gives set-up, so that a copy of it can be told from an equal number."""
-
-    __slots__ = ()
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return int, (int(self),)
-
-
 class Process(NamedTuple):
     began: Clocks  # Those of set-up.
     ended: Clocks
     pid: int
     host: str
     files: list[int]  # The descriptors of those that it has open.
-    told: dict[str, int]  # Its "step" and its "generation", if set-up has read them.
+    told: dict[str, int]  # Its "step" and its "generation", if set-up has assigned from them.
     # Format 5 lacks the rest.
     program_began: float | None = None
     addresses: list[int] | None = None  # Those among set-up's integers.
@@ -43,6 +36,13 @@ class Process(NamedTuple):
         """A resume gets a new function from the program, which may have read the time of day itself."""
         began = self.program_began or self.began[0] - 86_400
         return self._replace(began=(min(began, self.began[0]), self.began[1]))
+
+
+def is_assigning(frame: FrameType) -> bool:
+    """Say whether the frame's statement keeps a result, which a `print` or a test does not."""
+    later = (each.opname for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
+    ends = (name for name in later if name.startswith(("STORE_", "RETURN_", "POP_")))
+    return not next(ends, "").startswith("POP_")
 
 
 def clocks() -> Clocks:
@@ -66,8 +66,6 @@ def this_process(
 def is_own(values: tuple[Any, Any], processes: tuple[Process, Process]) -> bool:
     """Say whether the first and the new value each describe their own process in the same way."""
     both, (first, now) = list(zip(values, processes, strict=True)), processes
-    if type(values[1]) is Generation:
-        return bool(values[0] == first.told.get("generation"))
     if all(isinstance(each, datetime.datetime) and each.microsecond for each in values):
         in_utc = (each.replace(tzinfo=each.tzinfo or datetime.UTC) for each in values)  # As from `utcnow`.
         return any(_is_reading(0, [each.timestamp() for each in two], processes) for two in (values, in_utc))
@@ -76,6 +74,9 @@ def is_own(values: tuple[Any, Any], processes: tuple[Process, Process]) -> bool:
     if all(type(each) is int for each in values) and (
         all(each in (p.addresses or ()) or (p.addresses is None and each >= 2**45) for each, p in both)
         or values == (first.pid, now.pid)
+        or (
+            values == tuple(p.told.get("generation") for p in processes) and values[1] != now.told.get("step")
+        )
         or (len(first.files) == len(now.files) and values in zip(first.files, now.files, strict=True))
     ):
         return True

@@ -25,7 +25,7 @@ from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
-from drumline.training.member.set_up import late_imports, own_values
+from drumline.training.member.set_up import late_imports
 
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
@@ -177,7 +177,7 @@ class _Recorder:
         cls: Any = type(obj)
         name = class_name(cls)
         if kind == "value":
-            return self._value(int(obj) if cls is own_values.Generation else obj)
+            return self._value(obj)
         if (kind in ("fixed", "whole") and is_exempt(obj)) or (
             kind == "fixed" and name.startswith("drumline.")
         ):
