@@ -364,3 +364,30 @@ def test_running_tasks_and_queries_outlast_resets_of_their_links(shared_cluster,
     print({work}, (folder / "runs").read_text())
     """
     assert shared_cluster.run(HEAD + COUNTER + program).stdout == "1 x\n"
+
+
+def test_an_actor_outlasts_resets_of_its_nodes_link_to_the_leader(make_cluster):
+    hook = """
+    import os, sys
+    if "drumline.node" in sys.orig_argv:
+        from drumline.node.membership import LeaderSession
+        beat = LeaderSession._beat
+        async def reset_if_asked(session, connection):
+            rest_s = await beat(session, connection)
+            if os.path.exists(asked := os.environ["RESET_FILE"]):
+                connection.abort(), os.remove(asked)
+            return rest_s
+        LeaderSession._beat = reset_if_asked
+    """
+    program = """
+    dl.get((total := Total.remote()).add.remote())
+    for _ in range(3):
+        open(asked := os.environ["RESET_FILE"], "w").close()
+        while os.path.exists(asked):
+            time.sleep(0.01)
+    print(dl.get(total.add.remote()))
+    """
+    c = make_cluster(up=False)
+    site = c.write(hook, "hook/sitecustomize.py").parent
+    c.env |= {"PYTHONPATH": str(site), "RESET_FILE": str(c.work / "reset")}
+    assert c.up(nodes=1, slots=1).run(HEAD + COUNTER + program, timeout=90).stdout == "2\n"

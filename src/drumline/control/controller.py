@@ -110,6 +110,10 @@ class Controller:
         """Whether a new term must begin."""
         return bool(self._lifted) and self.is_settled
 
+    def address_of_node(self, peer: int) -> str | None:
+        member = self._membership.by_peer.get(peer)
+        return member.info.address if member else None
+
     def see_neighbours_with(self, is_held_up: Callable[[int], bool]) -> None:
         self._membership.is_held_up = is_held_up
 

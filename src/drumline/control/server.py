@@ -43,11 +43,13 @@ from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import Request
+from drumline.rpc.sockets import refuses
 
 log = logging.getLogger(__name__)
 
 MAX_UNSENT_BYTES = 256 * 2**20
 ENDING_S = 0.5
+RETURN_S, PORT_POLL_S = 1.0, 0.02
 CLOCK_JUMP_S = 1.0
 
 _MESSAGE_MODULES = (
@@ -88,6 +90,7 @@ class ControllerServer:
         self._peer_numbers = itertools.count(1)
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
+        self._returns = BackgroundTasks()
         self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write | None] = asyncio.Queue()  # None ends the term.
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -169,7 +172,20 @@ class ControllerServer:
         ]
 
     def _closed(self, peer: int) -> None:
-        if self._links.pop(peer, None):
+        if not (self._links.pop(peer, None) and self._machine):
+            return
+        if self._machine.address_of_node(peer):
+            self._returns.spawn(self._await_return(self._machine, peer))
+        else:
+            self._feed(effects.Disconnected(peer))
+
+    async def _await_return(self, machine: Controller, peer: int) -> None:
+        """A node whose port still listens has not died. It gets a moment to register again."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RETURN_S):
+                while (address := machine.address_of_node(peer)) and not await refuses(address, RETURN_S):
+                    await asyncio.sleep(PORT_POLL_S)
+        if self._machine is machine:
             self._feed(effects.Disconnected(peer))
 
     def _answered(self, peer: int, order: Request[Any], outcome: asyncio.Future[Any]) -> None:

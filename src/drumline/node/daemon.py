@@ -190,10 +190,10 @@ class NodeDaemon:
 
     async def run(self) -> None:
         """Serve until cancelled, and then leave no process or spill file."""
+        server = serve(self._gate, self._routes)
         try:
             self._checkpoints.load()
             linux.return_free_memory()  # Imports leave megabytes of freed memory behind.
-            serve(self._gate, self._routes)
             self._tasks.spawn(self._checkpoints.scrub_forever())
             self._tasks.spawn(self._checkpoints.recheck_forever())
             self._tasks.spawn(self._checkup.watch_disk(self._checkpoints.work_done))
@@ -202,6 +202,7 @@ class NodeDaemon:
             self._tasks.spawn(self._usage.run(self._workers.processes))
             await self._membership.keep()
         finally:
+            server.close()  # It shows the leader that the node has ended, and was not just reset.
             await self._processes.kill_all()
             self._tasks.cancel()  # Only now, since they report the ends of those processes.
             self._store.close()

@@ -51,8 +51,8 @@ class Joins:
         self._is_flapping |= now - self._rejoined_at < BRIEF_SESSION_S
         return PROBATION_S if self._is_flapping and term == self._term else 0.0
 
-    def note(self, term: int, now: float) -> None:
-        self._rejoined_at = now if term == self._term else -math.inf
+    def note(self, term: int, now: float, is_continuing: bool = False) -> None:
+        self._rejoined_at = now if term == self._term and not is_continuing else -math.inf
         self._term, self._is_flapping = term, False
 
 
@@ -165,7 +165,7 @@ class LeaderSession:
             self._tasks.spawn(self._folder.write_allegiance())
         log.info("joined as incarnation %d, in term %d", incarnation, leader.term)
         self._has_joined, self._last_refusal = True, ""
-        self._joins.note(leader.term, time.monotonic())
+        self._joins.note(leader.term, time.monotonic(), incarnation == request.node.incarnation)
         self._node.on_registered(request, incarnation)
         self._sign = StillAlive(request.node.id, incarnation)
         self._pulse.follow(connection.peer_address, request.node.id, incarnation)

@@ -113,7 +113,7 @@ async def refuses(address: str, timeout_s: float) -> bool:
         async with asyncio.timeout(timeout_s):
             _, writer = await asyncio.open_connection(*split_address(address))
     except (OSError, ValueError) as error:
-        return not isinstance(error, TimeoutError)
+        return not isinstance(error, TimeoutError | ConnectionResetError | ConnectionAbortedError)
     writer.close()
     return False
 
