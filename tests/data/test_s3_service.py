@@ -259,3 +259,28 @@ def test_a_task_can_query_a_dataset_that_the_programs_profile_opens(s3, connecte
     write_profiles(passed=keys("key"))
     count = dl.remote(lambda rows: rows.count())
     assert dl.get(count.remote(numbers({"aws_profile": "passed"}))) == 4
+
+
+def test_each_call_has_the_programs_variables_of_that_moment(s3, connected, monkeypatch):
+    def count(gang=None):
+        return dl.read_csv("s3://b/in").count()
+
+    task = dl.remote(count)
+    ways = {
+        "task": lambda: dl.get(task.remote()),
+        "nested": lambda: dl.get(dl.remote(lambda: dl.get(task.remote())).remote()),
+        "gang": lambda: dl.train(count, workers=1).values[0],
+    }
+    monkeypatch.setenv("AWS_ENDPOINT_URL", s3.url)
+    monkeypatch.setenv("AWS_REGION", "us-east-1")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "secret")
+    for key, way in ways.items():
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", key)
+        s3.requests.clear()
+        assert (way(), {each.signer for each in s3.requests}) == (4, {key})
+
+
+def test_a_task_opens_a_dataset_with_the_programs_profile(s3, connected, write_profiles, monkeypatch):
+    write_profiles(of_the_program=keys("key"))
+    monkeypatch.setenv("AWS_PROFILE", "of_the_program")
+    assert dl.get(dl.remote(lambda: dl.read_csv("s3://b/in").count()).remote()) == 4

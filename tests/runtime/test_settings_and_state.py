@@ -258,12 +258,13 @@ def test_state_is_each_processs_own(shared_cluster, case):
     assert answer(shared_cluster, LISTED + module, "assert ask()", question) == "True\n"
 
 
-@pytest.mark.parametrize("first", ["None; __per_process__ = ['rng']", "random.Random()"])
-def test_a_generator_that_the_program_has_seeded_is_not_cloned(shared_cluster, first):
-    module = f"import random\nrng = {first}\ndef seed(n):\n    global rng\n    rng = random.Random(n)\n"
-    module += (
-        "def draw():\n" + "    rng or seed(None)\n" * first.startswith("None") + "    return rng.random()"
-    )
+@pytest.mark.parametrize(
+    ("first", "seeding"),
+    [("None; __per_process__ = ['rng']", "rng = random.Random(n)"), ("random.Random()", "rng.seed(n)")],
+)
+def test_a_generator_that_is_listed_or_the_imports_is_not_cloned(shared_cluster, first, seeding):
+    module = f"import random\nrng = {first}\ndef seed(n):\n    global rng\n    {seeding}\n"
+    module += "def draw():\n    rng or seed(None)\n    return rng.random()"
     assert answer(shared_cluster, module, "m.seed(0)", "m.draw() != m.random.Random(0).random()") == "True\n"
 
 

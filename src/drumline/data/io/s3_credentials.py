@@ -7,6 +7,7 @@ and a thousand of them must not each call STS. If it names nothing, a host's own
 import os
 import threading
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -48,9 +49,9 @@ _lock = threading.Lock()
 _SEARCH_PAUSES_S = (0.5, 1, 2)
 
 
-def keys_in_variables() -> AccessKeys | None:
-    access_key, secret_key = os.environ.get("AWS_ACCESS_KEY_ID"), os.environ.get("AWS_SECRET_ACCESS_KEY")
-    token = os.environ.get("AWS_SESSION_TOKEN") or None
+def keys_in_variables(variables: Mapping[str, str] = os.environ) -> AccessKeys | None:
+    access_key, secret_key = variables.get("AWS_ACCESS_KEY_ID"), variables.get("AWS_SECRET_ACCESS_KEY")
+    token = variables.get("AWS_SESSION_TOKEN") or None
     return AccessKeys(access_key, secret_key, token) if access_key and secret_key else None
 
 

@@ -1,13 +1,17 @@
 """Settings that travel with a job, from `storage_options`, the `AWS_*` variables and the profile."""
 
-import os
+import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from drumline.data.io.s3_credentials import AccessKeys, Login, Role, keys_in_variables
 from drumline.errors import PlanError
+from drumline.runtime.context import in_worker
+from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.variables import s3_variables
 
+_Profile = tuple[str | None, str | None]  # Its endpoint and region.
 # Polars' names, each also taken with `aws_` in front.
 _OPTIONS = (
     "access_key_id",
@@ -50,12 +54,10 @@ class Settings:
 
 def settings_of(storage_options: Mapping[str, Any]) -> Settings:
     options = {_known_name(name): value for name, value in storage_options.items() if value is not None}
-    profile = options.get("profile") or _variable("AWS_PROFILE")
-    url_in_profile, region_in_profile = _read_profile(profile)
-    region = options.get("region") or _variable("AWS_REGION", "AWS_DEFAULT_REGION") or region_in_profile
-    url = (
-        options.get("endpoint_url") or _variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL") or url_in_profile
-    )
+    variables, (url_in_profile, region_in_profile) = _surroundings(options.get("profile"))
+    variable = functools.partial(_first_of, variables)
+    region = options.get("region") or variable("AWS_REGION", "AWS_DEFAULT_REGION") or region_in_profile
+    url = options.get("endpoint_url") or variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL") or url_in_profile
     if url and "://" not in url:
         url = f"https://{url}"
     if url and url.startswith("http:") and not _is_on(options.get("allow_http", True)):
@@ -64,12 +66,34 @@ def settings_of(storage_options: Mapping[str, Any]) -> Settings:
         raise PlanError(f"storage_options: max_retries must be a whole number, not {retries!r}.")
     return Settings(
         S3Endpoint(url, region, _is_on(options.get("virtual_hosted_style_request"))),
-        None if _is_on(options.get("skip_signature")) else _login(options, profile, region),
+        None if _is_on(options.get("skip_signature")) else _login(options, variables, region),
         int(retries) if "max_retries" in options else None,
     )
 
 
-def _login(options: Mapping[str, Any], profile: str | None, region: str | None) -> Login:
+def _surroundings(profile: str | None) -> tuple[s3_variables.Values, _Profile]:
+    """The program's. A worker's node has a say only if the program names no store and no keys."""
+    variables = s3_variables.present()
+    name = profile or variables.get("AWS_PROFILE")
+    if not in_worker():
+        return variables, _read_profile(name)
+    if isinstance(programs := call_in_session(None, _lend_profile, name), PlanError):
+        raise programs
+    if programs[0] or s3_variables.caller_names_a_store():
+        return variables, programs
+    variables = s3_variables.present(with_nodes=True)
+    url, region = programs if name else _read_profile(variables.get("AWS_PROFILE"))
+    return variables, (url, programs[1] or region)
+
+
+def _lend_profile(name: str | None) -> _Profile | PlanError:
+    try:
+        return _read_profile(name)
+    except PlanError as error:
+        return error
+
+
+def _login(options: Mapping[str, Any], variables: s3_variables.Values, region: str | None) -> Login:
     role = None
     if arn := options.get("role_arn"):
         if not str(arn).startswith("arn:"):
@@ -83,12 +107,12 @@ def _login(options: Mapping[str, Any], profile: str | None, region: str | None) 
             options["access_key_id"], options["secret_access_key"], options.get("session_token") or None
         )
         return Login(keys, role=role)
-    if "profile" not in options and (in_variables := keys_in_variables()):
+    if "profile" not in options and (in_variables := keys_in_variables(variables)):
         return Login(in_variables, are_keys_from_variables=True, role=role)
-    return Login(profile=profile, role=role)
+    return Login(profile=options.get("profile") or variables.get("AWS_PROFILE"), role=role)
 
 
-def _read_profile(name: str | None) -> tuple[str | None, str | None]:
+def _read_profile(name: str | None) -> _Profile:
     """Its endpoint and region. Workers lack the file, and must not take its keys to another server."""
     from botocore.exceptions import BotoCoreError
     from botocore.session import Session
@@ -109,8 +133,8 @@ def _known_name(option: str) -> str:
     return name
 
 
-def _variable(*names: str) -> str | None:
-    return next(filter(None, map(os.environ.get, names)), None)
+def _first_of(variables: s3_variables.Values, *names: str) -> str | None:
+    return next(filter(None, map(variables.get, names)), None)
 
 
 def _is_on(value: object) -> bool:

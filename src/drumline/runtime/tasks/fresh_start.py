@@ -8,7 +8,7 @@ from typing import Any
 from drumline.errors import PicklingError
 from drumline.runtime.tasks.messages import Definition, TaskSpec
 from drumline.runtime.tasks.setting import folders, received
-from drumline.runtime.variables import library_settings, parted, unfilled
+from drumline.runtime.variables import library_settings, parted, s3_variables, unfilled
 from drumline.runtime.variables.blanks import Blanks, Fills, emptied, may_stay
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.following import follower
@@ -74,9 +74,10 @@ class FreshStart:
         parted.guards.clear()
         if is_other:
             outline = self._definitions[call.setting[0]].code
-            self._folder, libraries, filled, self._variables = received(outline)
+            self._folder, libraries, filled, s3, self._variables = received(outline)
             unfilled.expect(filled)
             library_settings.follow(libraries)
+            s3_variables.follow(s3)
             self._key = call.setting[0]
         folders.enter(self._folder)
         key, self._last_task = self._last_task, None

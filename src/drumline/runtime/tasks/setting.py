@@ -11,7 +11,7 @@ from drumline.runtime.session_calls import call_patiently
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import Definition, FetchPart
 from drumline.runtime.tasks.refs import ObjectRef
-from drumline.runtime.variables import unfilled
+from drumline.runtime.variables import s3_variables, unfilled
 from drumline.runtime.variables.api import capture, capture_settings
 from drumline.runtime.variables.copies import Copy
 from drumline.runtime.variables.library_settings import Values
@@ -29,6 +29,7 @@ class SentSetting:
     ) -> None:
         self._client, self._folder, self._variables = client, folder, variables
         self._libraries, self._filled = capture_settings(), unfilled.filled()
+        self._s3 = s3_variables.present()
         self._parts: dict[str, ObjectRef[None]] = {}
         for key in (key for keys in variables.modules.values() for key in keys if key not in self._parts):
             if (
@@ -42,7 +43,7 @@ class SentSetting:
         # A sheet that has just changed may do so at every call, and then a fetch would take longest.
         new = [keys[0] for keys in variables.modules.values() if earlier and keys[0] not in earlier._parts]
         sheets = {key: variables.parts[key] for key in new if key in variables.parts and len(new) == 1}
-        beside = self._libraries, self._filled
+        beside = self._libraries, self._filled, self._s3
         outline = pickle.dumps((folder, variables.modules, sheets, variables.importing, *beside), 5)
         self._outline = self._define(key := digest_of(outline), outline, tuple(self._parts))
         self.keys: tuple[str, ...] = (key,)
@@ -74,7 +75,11 @@ class SentSetting:
         return cls.present(client)
 
     def _is_for(self, folder: str | None) -> bool:
-        return self._folder == folder and self._libraries == capture_settings()
+        return (
+            self._folder == folder
+            and self._libraries == capture_settings()
+            and self._s3 == s3_variables.present()
+        )
 
     def for_one_query(self) -> "SentSetting":
         """An executor starts afresh at the first method that it is called for with this."""
@@ -87,10 +92,10 @@ class SentSetting:
 _newest: SentSetting | None = None
 
 
-def received(outline: bytes) -> tuple[str | None, Values, unfilled.Filled, Copy]:
-    folder, modules, sheets, importing, libraries, filled = pickle.loads(outline)
+def received(outline: bytes) -> tuple[str | None, Values, unfilled.Filled, s3_variables.Values, Copy]:
+    folder, modules, sheets, importing, libraries, filled, s3 = pickle.loads(outline)
     variables = Copy(modules, sheets, importing, lambda key: call_patiently(None, FetchPart(key)) or None)
-    return folder, libraries, filled, variables
+    return folder, libraries, filled, s3, variables
 
 
 class Folders:

@@ -2,12 +2,14 @@
 
 import contextlib
 import functools
+import secrets
 import threading
 from collections.abc import Iterator
 from typing import Any
 
 from drumline.runtime.variables.copies import INLINE_BYTES, Copy, Entry, Sheet
-from drumline.runtime.variables.pickling import SCALARS, Pickle, Variable, digest_of, pickle_of
+from drumline.runtime.variables.own import SCALARS
+from drumline.runtime.variables.pickling import Pickle, Variable, digest_of, pickle_of
 from drumline.runtime.variables.places import ABSENT, Path, Places, first_line
 from drumline.runtime.variables.recording import Imported, record
 from drumline.runtime.variables.views import bounds_of, sharing
@@ -29,6 +31,7 @@ class _Module:
         self.watch: Watch | None = None  # Of the frame and all items, once a look has found no change.
         self.has_other_objects = True  # Than when the groups were last made.
         self.places: Places
+        self._connections: dict[Path, tuple[dict[int, Any], str]] = {}  # By id, with their mark.
         self._top: Watch | None = None  # Of its namespace.
         self._frame: Watch | None = None  # Of its classes and functions.
         self._written: tuple[Sheet, dict[str, bytes]] | None = None
@@ -51,11 +54,23 @@ class _Module:
         differing = {item for _, item in items.items() ^ self.items.items()}
         self.has_other_objects |= any(each.changing or has_identity(each.value) for each in differing)
         self.items = items
+        if differing:
+            self._mark_connections()
         if is_reread or differing:
             self.watch = self._written = self._history = None
         elif self._top and self._frame and not self.watch:
             self.watch = Watch.of_all([self._top, self._frame, *(each.quick for each in items.values())])
         return is_reread or bool(differing)
+
+    def _mark_connections(self) -> None:
+        earlier, self._connections = self._connections, {}
+        for path, item in self.items.items():
+            if opened := {id(each): each for _, each in item.opened}:
+                known, mark = earlier.get(path, ({}, ""))
+                self._connections[path] = (
+                    opened,
+                    mark if known.keys() == opened.keys() else secrets.token_hex(8),
+                )
 
     def drop(self, stale: list[Watched]) -> None:
         if paths := [path for path, item in self.items.items() if item in stale]:
@@ -70,7 +85,8 @@ class _Module:
         """Its sheet, and its parts by key. The first of those is the sheet's."""
         if self._written is None:
             entries = self._entries() | self.shared
-            sheet = self._sheet({path: entry for path, (entry, _) in entries.items()})
+            marks = {path: mark for path, (_, mark) in self._connections.items()}
+            sheet = self._sheet({path: entry for path, (entry, _) in entries.items()}, marks)
             parts = {
                 each.source: data for each, data in entries.values() if data and type(each.source) is str
             }
@@ -84,11 +100,13 @@ class _Module:
             entries = {
                 path: _alone(item) for path, item in small if item.data and len(item.data) <= INLINE_BYTES
             }
-            self._history = self._sheet(entries).to_bytes()
+            self._history = self._sheet(entries, {}).to_bytes()
         return self._history
 
-    def _sheet(self, entries: dict[Path, Entry]) -> Sheet:
-        return Sheet(entries, list(self.places.holders), list(self.places.per_process), self.source)
+    def _sheet(self, entries: dict[Path, Entry], connections: dict[Path, str]) -> Sheet:
+        return Sheet(
+            entries, list(self.places.holders), list(self.places.per_process), self.source, connections
+        )
 
     def _entries(self) -> Shared:
         return {

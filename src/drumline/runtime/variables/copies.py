@@ -29,6 +29,7 @@ class Sheet(NamedTuple):
     holders: list[Path]
     per_process: list[Path]
     source: str  # Its digest. An actor may start after its module has been reloaded.
+    connections: dict[Path, str]  # A mark that changes whenever the variable has other connections.
 
     def to_bytes(self) -> bytes:
         return pickle.dumps(({path: tuple(each) for path, each in self.entries.items()}, *self[1:]), 5)

@@ -4,8 +4,8 @@ import functools
 from collections import defaultdict
 from typing import Any
 
-from drumline.runtime.variables.own import parts_of
-from drumline.runtime.variables.pickling import SCALARS, Pickle, Variable, pickle_of
+from drumline.runtime.variables.own import SCALARS, parts_of
+from drumline.runtime.variables.pickling import Pickle, Variable, pickle_of
 from drumline.runtime.variables.places import ABSENT, size_of
 from drumline.runtime.variables.watch import Look, Watched
 

@@ -15,10 +15,11 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
-from drumline.runtime.variables import library_settings, set_ups, unfilled
+from drumline.runtime.variables import connections, library_settings, set_ups, unfilled
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
+from drumline.runtime.variables.originals import Originals
 from drumline.runtime.variables.own import Hole, Unsent, Why
 from drumline.runtime.variables.pickling import KeepOwn, unpickled
 from drumline.runtime.variables.places import ABSENT, Path, Places, put
@@ -151,7 +152,7 @@ class Follower:
             )
         views: list[dict[str, bytes]] = self._thread.__dict__.setdefault("views", [])
         is_known = name in self._copy.modules
-        earlier = None if is_known else capturer.history()
+        earlier = None if is_known else _digests()
         with contextlib.ExitStack() as undo:
             if is_known and not self.is_importing:
                 undo.enter_context(library_settings.kept())
@@ -165,7 +166,7 @@ class Follower:
             self._thread.depth = depth + 1
             record.run(module, source, execute)
         if earlier is not None:
-            self._unknown[name] = capturer.history(list(earlier)) != earlier
+            self._unknown[name] = _digests(list(earlier)) != earlier
         elif views and (sheet := views[-1].get(name, after)):
             _show({name: sheet})
         if not views:
@@ -208,6 +209,7 @@ class Follower:
             for path, entry in (sheet := self._copy.sheet(name)).entries.items():
                 if not entry.group:
                     _restore_definition(name, path, entry, sheet.source == capturer.modules[name].source)
+            connections.drop_outdated(name, sheet)
         capturer.look(Look.QUICK)
         for name in names:
             _delete_others(name, sheet := self._copy.sheet(name))
@@ -289,7 +291,17 @@ class Follower:
 
 
 def _fill(hole: Hole) -> Any:
-    return hole.filled(Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT))
+    variable = Places(importlib.import_module(hole.module)).values.get(hole.path, ABSENT)
+    imported = record.modules.get(hole.module)
+    return hole.filled(variable, imported.originals if imported else Originals({hole.path: variable}))
+
+
+def _digests(names: list[str] | None = None) -> dict[str, tuple[bytes, list[str]]]:
+    """Of those modules' variables, or of all. A history alone lacks the large ones."""
+    return {
+        name: (sheet, [each.digest for each in capturer.modules[name].items.values()])
+        for name, sheet in capturer.history(names).items()
+    }
 
 
 def _blanks_of(name: str) -> Iterator[Blank]:

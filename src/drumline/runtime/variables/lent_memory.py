@@ -10,8 +10,8 @@ from drumline.errors import PicklingError
 from drumline.runtime.context import in_worker
 from drumline.runtime.variables.capturing import Place, capturer, has_identity
 from drumline.runtime.variables.following import follower
-from drumline.runtime.variables.own import Unsent, parts_of
-from drumline.runtime.variables.pickling import SCALARS, Variable, pickle_of
+from drumline.runtime.variables.own import SCALARS, Unsent, parts_of
+from drumline.runtime.variables.pickling import Variable, pickle_of
 from drumline.runtime.variables.places import ABSENT, Path, Places, attributes_of, namespace_of
 from drumline.runtime.variables.views import as_array, as_view, bounds_of, holder_of, inside_pandas, is_holder
 from drumline.runtime.variables.watch import Mark, Watched, is_fixed

@@ -6,12 +6,16 @@ import io
 import mmap
 import threading
 from types import SimpleNamespace
-from typing import Any, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.places import ABSENT, attributes_of
 
+if TYPE_CHECKING:
+    from drumline.runtime.variables.originals import Originals
+
+SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _LOCKS = {type(make()): make for make in (threading.Lock, threading.RLock, threading.local)}
 _SYSTEM = "_thread threading _queue socket ssl _ssl select sqlite3 _asyncio multiprocessing _multiprocessing"
 _GENERATORS = "Random", "SystemRandom", "RandomState", "Generator"
@@ -35,12 +39,13 @@ class Hole(NamedTuple):
     steps: tuple[Any, ...]  # From the variable's value to the object.
     why: Why
     kind: str  # Its type's name.
-    is_replaced: bool  # The variable no longer holds what the import put there.
+    is_replaced: bool  # It is not the object that the import put there.
     problem: str
     is_reopened: bool = True  # The user's code opens a connection there if it finds None.
     others: tuple["Hole", ...] = ()  # For the other places that hold the same connection.
+    may_differ: bool = False  # The connection that such code opens, from the caller's.
 
-    def filled(self, variable: Any) -> Any:
+    def filled(self, variable: Any, originals: "Originals") -> Any:
         """From the value that the variable has on this worker. `ABSENT` says to keep that value whole.
 
         A worker that has None in place of a connection, or of its holder, opens its own when it needs one.
@@ -55,7 +60,16 @@ class Hole(NamedTuple):
         if self.why is Why.LISTED and own is not ABSENT:
             return own
         lacking.add((self.module, self.path[0]))
+        spot, is_open = (self.path, self.steps), type(own).__qualname__ == self.kind
+        if self.why is Why.CONNECTION and is_open and not originals.has(spot, own):
+            return own  # It was opened for the same connection of the caller's.
         if self.why is Why.CONNECTION and (own is None or variable is None):
+            originals.vacant.add(spot if own is None else (self.path, ()))
+            if self.may_differ:
+                return Unsent(
+                    f"{name} has a connection that the program opens with other arguments than a worker "
+                    "would. Keep those in a variable, and open it from that"
+                )
             if not self.is_reopened:
                 return unopened(name)
             _unopened.add(name)
@@ -120,6 +134,11 @@ def parts_of(value: Any) -> dict[Any, Any] | None:
                     slots[name] = member.__get__(value)
         return None if issubclass(kind, type | threading.local) else slots | attributes_of(value)
     return None
+
+
+def is_found_again(key: Any) -> bool:
+    """Whether another process can take that step into a value. A watched name is a string too."""
+    return isinstance(key, str) or SCALARS.issuperset(map(type, key if type(key) is tuple else [key]))
 
 
 def is_generator(kind: type) -> bool:

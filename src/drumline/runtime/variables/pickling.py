@@ -1,23 +1,29 @@
 """Pickles a variable so that equal values give equal bytes, and what cannot travel leaves a hole."""
 
 import contextlib
+import dataclasses
 import functools
+import gc
 import importlib
 import io
+import os
 import pickle
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from types import FunctionType
+from types import FunctionType, MappingProxyType
 from typing import Any, NamedTuple
 
 import xxhash
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import CodePickler, noting_refs
+from drumline.runtime.variables.fallbacks import may_open_another
 from drumline.runtime.variables.own import (
+    SCALARS,
     Hole,
     Unsent,
     Why,
+    is_found_again,
     is_generator,
     is_open_file,
     parts_of,
@@ -29,8 +35,8 @@ from drumline.runtime.variables.reopening import is_opened_when_missing
 from drumline.runtime.variables.views import Views
 
 MOST_BYTES = 100 * 2**20  # Of a larger value only the digest travels.
-SCALARS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _TRIES = 5
+_NO_METADATA = dataclasses.field().metadata  # All dataclasses share it.
 
 
 class Pickle(NamedTuple):
@@ -41,6 +47,7 @@ class Pickle(NamedTuple):
     is_passing: bool = False  # It holds code of a module that is still being imported.
     marks: Sequence[Callable[[], object]] = ()  # It is out of date once one of them gives another value.
     may_stay: bool = False  # It holds a connection, so a worker may keep its own value.
+    opened: Sequence[tuple[Hole, Any]] = ()  # Its connections, but for those that the import made.
 
 
 class Variable(NamedTuple):
@@ -83,6 +90,9 @@ class NotingPickler(CodePickler):
     def reducer_override(self, obj: Any) -> Any:
         if self._views and (view := self._views.reduced(obj)):
             return view
+        if type(obj) is MappingProxyType and obj is not _NO_METADATA:
+            (shown,) = gc.get_referents(obj)  # A copy would hide its changes, and part it from the view.
+            return MappingProxyType, (dict(obj) if shown is os.environ else shown,)
         reduced = super().reducer_override(obj)
         if reduced is not NotImplemented and (type(obj) is FunctionType or issubclass(type(obj), type)):
             self._code.append(obj)
@@ -185,10 +195,13 @@ class _CarefulPickler(_ValuePickler):
     def __init__(self, holes: Mapping[int, Hole]) -> None:
         super().__init__()
         self._holes = holes
+        self._opened: dict[int, tuple[Hole, Any]] = {}
         self._sets: dict[int, tuple[int, Any]] = {}
 
     def persistent_id(self, obj: Any) -> Any:
         if hole := self._holes.get(id(obj)):
+            if hole.why is Why.CONNECTION and hole.is_replaced:
+                self._opened[id(obj)] = hole, obj
             return pickle.dumps(hole, 5)
         if _has_no_order(obj):  # It would follow this process's hash seed.
             with contextlib.suppress(TypeError):
@@ -207,7 +220,8 @@ class _CarefulPickler(_ValuePickler):
     def pickled(self, value: Any) -> Pickle:
         result = super().pickled(value)
         result.objects.extend(each for _, each in self._sets.values())
-        return result._replace(may_stay=any(each.why is Why.CONNECTION for each in self._holes.values()))
+        may_stay = any(each.why is Why.CONNECTION for each in self._holes.values())
+        return result._replace(may_stay=may_stay, opened=list(self._opened.values()))
 
 
 def _has_only_its_own_new(kind: type) -> bool:
@@ -286,7 +300,7 @@ def _holes_in(variable: Variable, listed: Mapping[int, Any], is_stuck: bool) -> 
             pending += (
                 ((*steps, key), part)
                 for key, part in parts.items()
-                if type(part) not in SCALARS and (type(key) in SCALARS or _is_found_again(key))
+                if type(part) not in SCALARS and is_found_again(key)
             )
         elif is_stuck:
             try:
@@ -296,23 +310,18 @@ def _holes_in(variable: Variable, listed: Mapping[int, Any], is_stuck: bool) -> 
                 yield id(value), stuck_ones.setdefault(id(value), hole)
 
 
-def _is_found_again(key: Any) -> bool:
-    """A watched name is a string too."""
-    return isinstance(key, str) or (type(key) is tuple and SCALARS.issuperset(map(type, key)))
-
-
 def _hole(variable: Variable, steps: tuple[Any, ...], value: Any, why: Why, problem: str) -> Hole:
     imported = record.modules.get(variable.module)
-    made_id, made_type = imported.made.get(variable.path, (0, None)) if imported else (0, None)
-    is_original = made_type is type(variable.value) and (
-        made_id == id(variable.value) or (why is Why.GENERATOR and not steps)
-    )
+    is_original = imported and imported.originals.has((variable.path, steps), value)
     is_replaced = not is_original and why not in (Why.LISTED, Why.LOCK)
     problem = problem.partition(" at 0x")[0]  # An address would make equal values differ.
     names = (*(each.strip("<>") for each in variable.path), *steps)
     is_reopened = why is not Why.CONNECTION or any(map(is_opened_when_missing, names))
     kind = type(value).__qualname__
-    return Hole(variable.module, variable.path, steps, why, kind, is_replaced, problem, is_reopened)
+    may_differ = why is Why.CONNECTION and any(may_open_another(variable.module, each) for each in names)
+    return Hole(
+        variable.module, variable.path, steps, why, kind, is_replaced, problem, is_reopened, (), may_differ
+    )
 
 
 class KeepOwn(Exception):

@@ -9,7 +9,7 @@ import functools
 import gc
 from collections import deque
 from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
-from typing import Any
+from typing import Any, cast
 
 from drumline.runtime.ownership import is_users
 
@@ -17,6 +17,8 @@ Path = tuple[str, ...]  # A variable's name, and then attributes. A cell is its 
 ABSENT: Any = object()
 PER_PROCESS = "__per_process__"
 _DEFAULTS = "__defaults__", "__kwdefaults__"
+_HANDLERS = "<registered handlers>"
+_DISPATCHING = cast(FunctionType, functools.singledispatch(repr)).__code__
 _MADE_BY_PYTHON = MemberDescriptorType, GetSetDescriptorType
 
 
@@ -52,7 +54,7 @@ class Places:
         self._seen.add(id(holder))
         self.holders[path] = holder
         has_names = not path or issubclass(type(holder), type)
-        parts = self._attributes(holder) if has_names else parts_of_function(holder)
+        parts = self._attributes(holder) if has_names else parts_of_function(holder) | _handlers_of(holder)
         own = per_process_names(vars(holder), qualname or self._module) if has_names else ()
         self.per_process |= {(*path, name): parts.pop(name, ABSENT) for name in own}
         for key, value in parts.items():
@@ -102,6 +104,8 @@ def _unwrapped(value: Any) -> Any:
         return _unwrapped(value.__func__)
     if kind in (property, functools.cached_property):
         return value.fget if kind is property else value.func
+    if kind is functools.singledispatchmethod:
+        return value.dispatcher
     if kind is FunctionType or issubclass(kind, type) or not callable(value) or is_users(kind.__module__):
         return value
     return attributes_of(value).get("__wrapped__", value)
@@ -139,6 +143,12 @@ def parts_of_function(function: FunctionType) -> dict[str, Any]:
     return parts
 
 
+def _handlers_of(function: FunctionType) -> dict[str, Any]:
+    """Those that are registered with it, if `functools.singledispatch` made it."""
+    is_generic = function.__code__ is _DISPATCHING
+    return {_HANDLERS: gc.get_referents(vars(function)["registry"])[0]} if is_generic else {}
+
+
 def first_line(definition: Any) -> int:
     """Tells apart the functions that two branches of a module define under one name."""
     code = _unwrapped(definition)
@@ -147,7 +157,13 @@ def first_line(definition: Any) -> int:
 
 def put(holder: Any, key: str, value: Any) -> None:
     """`ABSENT` deletes. No class's own refusal applies, as none did to the program's value."""
-    if key.startswith("<"):
+    if key == _HANDLERS:
+        if value is not ABSENT and (handlers := _handlers_of(holder).get(key)):
+            given = dict(value) if type(value) is dict else {object: value}  # An `Unsent` refuses each call.
+            handlers.clear()
+            handlers.update(given)
+            holder._clear_cache()
+    elif key.startswith("<"):
         names = holder.__code__.co_freevars
         if value is not ABSENT and key[1:-1] in names:
             holder.__closure__[names.index(key[1:-1])].cell_contents = value

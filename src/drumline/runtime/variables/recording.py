@@ -11,6 +11,7 @@ from typing import Any
 
 from drumline.runtime.notebooks import present_cell
 from drumline.runtime.ownership import is_installed
+from drumline.runtime.variables.originals import Originals
 from drumline.runtime.variables.places import Path, Places
 
 
@@ -21,6 +22,7 @@ class Imported:
         self.definitions = {path: places.values[path] for path in places.definitions}
         # Only ids, so that the program can free what it replaces.
         self.made = {path: (id(value), type(value)) for path, value in places.values.items()}
+        self.originals = Originals(places.values)
         self.listed: dict[Path, Any] = {}  # The `FirstValue` of each name in `__per_process__`.
         self._listed_values = places.per_process
         self._codes = [

@@ -20,11 +20,13 @@ def is_opened_when_missing(name: object, scripts: tuple[str, ...] = ()) -> bool:
 
     Any other code may take None to mean that there is nothing to do. Without a source, the answer is yes.
     """
+    sources = ["".join(linecache.getlines(path)) for path in scripts]
+    return not all(sources) or _is_opened(name, (*sources, *users_sources()))
+
+
+def users_sources() -> tuple[str | bytes, ...]:
     main = getattr(sys.modules["__main__"], "__file__", None) or ""
-    sources: list[str | bytes] = ["".join(linecache.getlines(path)) for path in (main, *scripts)]
-    if not all(sources[1:]):
-        return True
-    return _is_opened(name, (*sources, *(each.source for each in record.modules.copy().values())))
+    return "".join(linecache.getlines(main)), *(each.source for each in record.modules.copy().values())
 
 
 @functools.lru_cache(256)

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.first_values import FirstValue
-from drumline.runtime.variables.pickling import SCALARS
+from drumline.runtime.variables.own import SCALARS
 from drumline.runtime.variables.places import ABSENT, attributes_of
 
 _NO_RESULT = "__getstate__", "__reduce__", "__reduce_ex__", "__repr__"

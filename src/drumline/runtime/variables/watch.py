@@ -249,6 +249,7 @@ class Watched:
             self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
         self.is_self_contained = is_self_contained(made)
         self.travels = bool(made.data) and not made.may_stay
+        self.opened = made.opened
         self.holders = holders_in(self.changing)
         self.ids = set(map(id, self.changing))
 

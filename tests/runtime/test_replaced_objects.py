@@ -1,0 +1,145 @@
+"""What the program has put in place of an import's object reaches a call, or the call is refused."""
+
+import pytest
+
+from tests.runtime.test_as_the_program import run
+
+ASK = """
+    import drumline as dl, m
+    def ask(question):
+        try:
+            return dl.get(dl.remote(question).remote())
+        except dl.PicklingError as error:
+            return "refused " + str(error).split("the program's value of ")[1].split()[0]
+"""
+
+
+def test_a_model_that_cannot_travel_is_refused_once_it_is_replaced_in_a_dict(shared_cluster):
+    module = """
+    import ctypes
+    CURRENT = {"rate": 1}
+    def load(weights): CURRENT["model"] = ctypes.c_char_p(weights)
+    load(b"old")
+    """
+    program = """
+    read = lambda: m.CURRENT["model"].value.decode() * m.CURRENT["rate"]
+    m.CURRENT["rate"] = 2
+    print(ask(read))
+    m.load(b"new")
+    print(ask(read), ask(lambda: m.CURRENT["rate"]))
+    """
+    assert run(shared_cluster, ASK + program, m=module) == ["oldold", "refused m.CURRENT 2"]
+
+
+@pytest.mark.parametrize("place", ["m.rng", "m.ALL['rng']"])
+def test_a_generator_that_the_program_has_made_travels(shared_cluster, place):
+    module = "from numpy.random import default_rng\nrng, ALL = default_rng(), {'rng': default_rng()}"
+    program = f"""
+    {place} = m.default_rng(42)
+    draw = lambda: str({place}.random())
+    print(set(every_way(draw)) == {{draw()}})
+    """
+    assert run(shared_cluster, ASK + program, m=module) == ["True"]
+
+
+@pytest.mark.parametrize("view", ["m.VIEW", "VIEW", "OWN"])
+def test_a_read_only_view_shows_each_change_of_its_dict(shared_cluster, view):
+    module = "from types import MappingProxyType\nvalues = {}\nVIEW = MappingProxyType(values)"
+    program = f"""
+    from m import VIEW
+    OWN = m.MappingProxyType(own := {{}})
+    read = dl.remote(lambda: {view}["rate"])
+    for rate in range(3):
+        m.values["rate"] = own["rate"] = rate
+        print(dl.get(read.remote()))
+    """
+    assert run(shared_cluster, ASK + program, m=module) == ["0", "1", "2"]
+
+
+GENERIC = """
+    import functools
+    @functools.singledispatch
+    def encode(value): return "fallback"
+    class Coder:
+        @functools.singledispatchmethod
+        def encode(self, value): return "fallback"
+"""
+
+
+@pytest.mark.parametrize("function", ["m.encode", "m.Coder().encode"])
+def test_handlers_that_the_program_registers_travel(shared_cluster, function):
+    program = f"""
+    read = lambda: {function}("a") + " " + {function}(1)
+    print(ask(read))
+    {function}.register(str, lambda *_: "text")
+    print(ask(read))
+    {function}.register(int, lambda *_: "number")
+    print(ask(read))
+    """
+    assert run(shared_cluster, ASK + program, m=GENERIC) == [
+        "fallback fallback",
+        "text fallback",
+        "text number",
+    ]
+
+
+def test_each_task_has_the_handlers_of_a_module_that_only_tasks_import(shared_cluster):
+    program = """
+    m.encode.register(int, lambda _, long="x" * 5000: long)
+    def read():
+        import plugin
+        return m.encode("a")
+    print({ask(read) for _ in range(12)})
+    """
+    plugin = "import m\nm.encode.register(str, lambda _: 'text')"
+    assert run(shared_cluster, ASK + program, m=GENERIC, plugin=plugin) == ["{'text'}"]
+
+
+DATABASES = """
+import sqlite3, types
+db, holder, clients, tenant = None, types.SimpleNamespace(db=None), {}, None
+def connect(name):
+    made = sqlite3.connect(":memory:")
+    made.execute(f"create table t as select '{name}'")
+    return made
+def name_of(made): return made.execute("select * from t").fetchone()[0]
+"""
+LAZY = {
+    "variable": ("db", "db is None", "m.db = None"),
+    "attribute": ("holder.db", "holder.db is None", "m.holder.db = None"),
+    "entry": ("clients['main']", "'main' not in clients", "m.clients.clear()"),
+}
+
+
+@pytest.mark.parametrize("way", LAZY)
+def test_a_worker_opens_another_connection_when_the_program_has(shared_cluster, way):
+    place, test, reset = LAZY[way]
+    module = f"def get(name):\n    global db\n    if {test}: {place} = connect(name)\n    return {place}"
+    program = f"""
+    for tenant in "abc":
+        {reset}
+        read = lambda: m.name_of(m.get(tenant))
+        print(read(), *{{ask(read) for _ in range(6)}})
+    """
+    assert run(shared_cluster, ASK + program, m=DATABASES + module) == ["a a", "b b", "c c"]
+
+
+INIT = "def init(name='dev'):\n    global db, tenant\n    db = connect(name)\n"
+GET = "def get():\n    global db\n    if db is None: {}\n    return db\n"
+GET_NAMED = "def get(name='dev'):\n    global db\n    db = db or connect(name)\n    return db"
+FALLBACKS = {
+    "default": (INIT + GET.format("init()"), "m.init('prod')", "refused m.db"),
+    "argument": (INIT + GET.format("init('dev')"), "m.init(name='prod')", "refused m.db"),
+    "own_code": (INIT + GET.format("db = connect('dev')"), "m.init('prod')", "refused m.db"),
+    "assigned": (GET.format("db = connect('dev')"), "m.db = m.connect('prod')", "refused m.db"),
+    "getter": (GET_NAMED, "m.get('prod')", "refused m.db"),
+    "the_same": (INIT + GET.format("init()"), "m.init('dev')", "dev"),
+    "kept_argument": (INIT + "    tenant = name\n" + GET.format("init(tenant)"), "m.init('prod')", "prod"),
+}
+
+
+@pytest.mark.parametrize("case", FALLBACKS)
+def test_a_worker_does_not_fall_back_on_another_database(shared_cluster, case):
+    module, opening, expected = FALLBACKS[case]
+    program = f"    {opening}\n    print(ask(lambda: m.name_of(m.get())))"
+    assert run(shared_cluster, ASK + program, m=DATABASES + module) == [expected]
