@@ -6,7 +6,7 @@
 
 **Cause.** Only the variable's own value was compared with what the import had made, so all that lay inside an unchanged dict passed for the import's. For a generator, the same type was enough.
 
-**Fix.** Each import notes which object is at each place inside its variables (`originals.py`). Any other generator travels, and any other object that cannot is refused when it is used.
+**Fix.** Each import notes which object is at each place inside its variables (`originals.py`). Any other generator travels, and any other object that cannot is refused when it is used. A query's refusal is now a `PicklingError` too.
 The notes are weak references, or ids where a type has none: a strong reference would keep a replaced connection open, with its locks.
 The search ends at 10,000 objects in a container and about 50,000 in a variable. Later ones count as replaced.
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.runtime.test_as_the_program import run
+from tests.runtime.test_variables import open_bug
 
 ASK = """
     import drumline as dl, m
@@ -27,8 +28,12 @@ def test_a_model_that_cannot_travel_is_refused_once_it_is_replaced_in_a_dict(sha
     print(ask(read))
     m.load(b"new")
     print(ask(read), ask(lambda: m.CURRENT["rate"]))
+    try:
+        dl.range(1).map_batches(lambda _: pl.DataFrame({"a": [read()]})).collect()
+    except dl.PicklingError:
+        print("refused")
     """
-    assert run(shared_cluster, ASK + program, m=module) == ["oldold", "refused m.CURRENT 2"]
+    assert run(shared_cluster, ASK + program, m=module) == ["oldold", "refused m.CURRENT 2", "refused"]
 
 
 @pytest.mark.parametrize("place", ["m.rng", "m.ALL['rng']"])
@@ -143,3 +148,26 @@ def test_a_worker_does_not_fall_back_on_another_database(shared_cluster, case):
     module, opening, expected = FALLBACKS[case]
     program = f"    {opening}\n    print(ask(lambda: m.name_of(m.get())))"
     assert run(shared_cluster, ASK + program, m=DATABASES + module) == [expected]
+
+
+@open_bug("code that opens a connection is trusted, though it reads the node's environment")
+def test_a_worker_does_not_fall_back_for_want_of_an_environment_variable(shared_cluster):
+    module = "import os\n" + GET.format("db = connect(os.environ.get('TRIPS_DB', 'dev'))")
+    program = """
+    m.os.environ["TRIPS_DB"] = "prod"
+    read = lambda: m.name_of(m.get())
+    print(read(), ask(read))
+    """
+    assert run(shared_cluster, ASK + program, m=DATABASES + module) in (["prod prod"], ["prod refused m.db"])
+
+
+@open_bug("an executor sends only the text of an error")
+def test_a_querys_error_is_of_the_class_that_was_raised(shared_cluster):
+    program = """
+    import drumline as dl
+    try:
+        dl.range(1).map_batches(lambda _: {}["rate"], schema={"a": pl.Int64}).collect()
+    except dl.TaskError as error:
+        print(isinstance(error, KeyError))
+    """
+    assert run(shared_cluster, program) == ["True"]

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from drumline.errors import Error, GetTimeoutError, TaskError
+from drumline.errors import Error, GetTimeoutError, PicklingError, TaskError
 from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
@@ -116,7 +116,9 @@ def failure_of(error: BaseException, where: str, is_own_actor: bool) -> Failure:
     Its own actors have worded theirs for the user already, and their callers go by the exact class.
     """
     if isinstance(error, Error) and is_own_actor:
-        return Failure(type(error).__name__, sendable(str(error)))
+        # None of them catches this class, by which a program knows a variable that cannot travel.
+        cause = pickle_cause(met) if type(met := error.__context__) is PicklingError else None
+        return Failure(type(error).__name__, sendable(str(error)), cause)
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         return Failure.public(error, f"in {where}: ")
     return Failure(TaskError.__name__, str(task_error(error, where))[-INLINE_BYTES:], pickle_cause(error))

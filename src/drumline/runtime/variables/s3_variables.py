@@ -10,13 +10,15 @@ _GROUPS = (
     ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
     _REGION,
 )
-_NAMES = [name for group in _GROUPS for name in group]
+_NAMES = [(name, name.encode()) for group in _GROUPS for name in group]
+# Every call looks, and `os.environ.get` takes a microsecond to miss.
+_ENVIRONMENT: dict[bytes, bytes] = vars(os.environb)["_data"]
 _callers: Values = {}
 _nodes: Values | None = None  # A worker's own, before its first call.
 
 
 def _own() -> Values:
-    return {name: value for name in _NAMES if (value := os.environ.get(name))}
+    return {name: os.fsdecode(value) for name, key in _NAMES if (value := _ENVIRONMENT.get(key))}
 
 
 def follow(callers: Values) -> None:
