@@ -6,6 +6,6 @@
 
 **Cause.** PyTorch compiles for fixed shapes until a process meets a second one, such as the gang's short batch. A new process began with the fixed kernel again, which rounds differently.
 
-**Fix.** Members turn `automatic_dynamic_shapes` off, so a shape always has the same kernel. Each short batch's length costs a compilation, where all shared one. Past its limit of kernels PyTorch would run new shapes uncompiled, which also goes by history. So that limit rises from 8 to 64 and is an error, which advises `dynamic=True`. `deterministic=False` leaves PyTorch's defaults. An independent check (a model) found that `dynamic=True` went by history too, if two lengths were equal at first. So `use_duck_shape` is off as well.
+**Fix.** Members turn `automatic_dynamic_shapes` off, so a shape always has the same kernel. Each short batch's length costs a compilation, where all shared one. Past its limit of kernels PyTorch would run new shapes uncompiled, which also goes by history. So that limit rises from 8 to 64 and is an error, which advises `dynamic=True`. `deterministic=False` leaves PyTorch's defaults. An independent check (a model) found that `dynamic=True` went by history too, if two lengths were equal at first. So `use_duck_shape` is off as well. It also found that a compiled run of 0.6.0 could no longer resume, so such a run keeps that release's behaviour, and its bug.
 
 **Test.** `tests/training/test_torch_compile.py`.

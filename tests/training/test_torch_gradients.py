@@ -49,7 +49,7 @@ def fit(gang, way, kind="plain", every=1, size=4, lost_at=None):
     for epoch in gang.epochs(3):
         for batch in epoch.batches(size):
             if lost_at:
-                crash_once_saved(gang, f"amid-{way}", lost_at)
+                crash_once_saved(gang, f"amid-{way}-{every}", lost_at)
             ids, is_due = torch.from_numpy(batch["id"].astype(int)), gang.step % every == every - 1
             plain(torch.cat(gang.all_gather(ids))).backward()
             if way == "shared":
@@ -83,33 +83,33 @@ def test_accumulation_over_uneven_batches(way, every, size):
     assert train(way=way, every=every, size=size).values[0][0] < 1e-5
 
 
+@pytest.mark.parametrize("every", [3, 5])
 @pytest.mark.parametrize("way", ["average", "ddp"])
-def test_a_restart_amid_an_accumulation_keeps_the_bits(way):
-    result = train(f"amid-{way}", way=way, every=3, lost_at=4)
-    assert result.generations == 2 and result.values == train(way=way, every=3).values
+def test_a_restart_amid_an_accumulation_keeps_the_bits(way, every):
+    result = train(f"amid-{way}-{every}", way=way, every=every, lost_at=4)
+    assert result.generations == 2 and result.values == train(way=way, every=every).values
 
 
-def test_a_first_accumulation_that_was_scaled_is_refused_and_the_advice_works():
-    def scaled(gang, follows_advice):
+@pytest.mark.parametrize("divisor", ["batches", "rows"])
+def test_a_loop_may_divide_what_it_has_accumulated(divisor):
+    def scaled(gang):
         import torch
 
         from drumline.torch import average_gradients
 
-        model, wanted = torch.nn.Linear(1, 1, bias=False), 0
-        if follows_advice:
-            average_gradients(gang, model)
+        model, joined, rows = torch.nn.Linear(1, 1, bias=False), [], 0
         for epoch in gang.epochs(1):
             for batch in epoch.batches(4):
-                ids = torch.from_numpy(batch["id"].astype("float32"))
-                model(ids[:, None]).mean().backward()
-                wanted += torch.cat(gang.all_gather(ids)).mean().item() / 2
-            model.weight.grad.div_(2)
+                ids = torch.from_numpy(batch["id"].astype("float32")).square()
+                (torch.sum if divisor == "rows" else torch.mean)(model(ids[:, None])).backward()
+                joined.append(torch.cat(gang.all_gather(ids)))
+                rows += len(ids)
+            model.weight.grad /= rows if divisor == "rows" else len(joined)
             average_gradients(gang, model)
-        return model.weight.grad.item() - wanted
+        wanted = torch.cat(joined if divisor == "rows" else [each.mean()[None] for each in joined]).mean()
+        return model.weight.grad.item() / wanted.item()
 
-    with pytest.raises(RuntimeError, match="once above the loop"):
-        dl.train(lambda gang: scaled(gang, False), dl.range(11), workers=2)
-    assert abs(dl.train(lambda gang: scaled(gang, True), dl.range(11), workers=2).values[0]) < 1e-5
+    assert dl.train(scaled, dl.range(11), workers=2).values[0] == pytest.approx(1, 1e-5)
 
 
 @pytest.mark.xfail(

@@ -1,11 +1,11 @@
 """Gives each accumulated batch its own share, though a rank's gradients are averaged with one weight.
 
-That weight is its first pass's. The gradients of a later one are scaled as they arrive, if the rank has
-another share of its rows. Only parameters that are averaged by rows may be touched: see journal/bugs.
+That weight is its first pass's. If the rank has another share of a later batch, the difference is kept aside
+until the gradients turn out to be averaged by rows. DDP averages within the pass, and gets it at once.
 """
 
+import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from functools import partial, wraps
 from typing import Any
 
@@ -17,19 +17,11 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from drumline.training.member.loop.gradient_weights import GradientWeights
 
-_BY_ROWS = "_is_averaged_by_rows"  # As a parameter's attribute, it is carried across a restart.
+# What a gradient lacks, its norm after the last pass, and the number of the accumulation. As a parameter's
+# attribute, it is carried across a restart.
+_DEBT = "_gradient_lacks"
 _hooked: set[int] = set()  # A pass may run within another.
-_debts: Any = WeakIdKeyDictionary()
-
-
-@dataclass
-class _Debt:
-    """What a gradient lacks, in case its parameter turns out to be averaged by rows."""
-
-    amount: Tensor
-    gradient: Tensor | None = None
-    version: int = 0
-    is_spoilt: bool = False
+_at_once: Any = WeakIdKeyDictionary()
 
 
 def follow_backward_passes() -> None:
@@ -39,35 +31,38 @@ def follow_backward_passes() -> None:
     @wraps(backward)
     def weighed(tensors: Any, *arguments: Any, **options: Any) -> None:
         weights = GradientWeights.of_this_member
-        if not weights or ((factor := weights.begin_backward()) == 1 and not _debts):
+        if not weights or ((factor := weights.begin_backward()) == 1 and not weights.has_debts):
             return backward(tensors, *arguments, **options)
-        _scaling(partial(backward, tensors, *arguments, **options), _leaves(tensors), factor)
-        weights.has_debts = bool(_debts)
+        weights.has_debts = True
+        _scaling(partial(backward, tensors, *arguments, **options), _leaves(tensors), factor, weights.serial)
 
     torch.autograd.backward = _disable_dynamo(weighed)
     register_optimizer_step_post_hook(_after_step)
 
 
-def count_by_rows(parameters: Iterable[Tensor], weights: GradientWeights) -> None:
-    """These are averaged by rows from now on, the gradients that they already have included."""
-    for parameter in (each for each in parameters if _BY_ROWS not in vars(each)):
-        vars(parameter)[_BY_ROWS] = True
-        debt = _debt_of(parameter)
-        if (debt and debt.is_spoilt) or (weights.has_lost_debts and parameter.grad is not None):
-            raise RuntimeError(
-                "these gradients were accumulated over batches of uneven lengths, and were changed or "
-                "restored before their first averaging, so the batches can no longer be weighed. Call "
-                "average_gradients(gang, model) once above the loop too"
-            )
-        if debt and parameter.grad is not None:
-            parameter.grad.detach().add_(_debts.pop(parameter).amount)
+def scale_at_once(parameters: Iterable[Tensor]) -> None:
+    _at_once.update((each, None) for each in parameters)
 
 
-def _scaling(backward: Callable[[], None], leaves: list[Tensor], factor: float) -> None:
-    for parameter in list(_debts) if not _hooked else ():
-        _debt_of(parameter)
+def divisor_of(parameters: Iterable[Tensor], serial: int) -> float | None:
+    """By which the loop has divided the gradients since their last pass, if any has a debt."""
+    ratios = (_follow(each, serial) for each in parameters)
+    return next((1 / ratio for ratio in ratios if ratio and math.isfinite(ratio)), None)
+
+
+def settle(parameters: Iterable[Tensor], weights: GradientWeights) -> None:
+    for parameter in parameters:
+        if _follow(parameter, weights.serial) and parameter.grad is not None:
+            amount, *_ = vars(parameter).pop(_DEBT)
+            if weights.is_by_batch:
+                parameter.grad.detach().add_(amount)
+
+
+def _scaling(backward: Callable[[], None], leaves: list[Tensor], factor: float, serial: int) -> None:
     own = {id(each): each for each in leaves if id(each) not in _hooked}
-    hooks = [each.register_hook(partial(_scale, each, factor)) for each in own.values()]  # type: ignore[no-untyped-call]
+    for parameter in own.values():
+        _follow(parameter, serial)
+    hooks = [each.register_hook(partial(_scale, each, factor, serial)) for each in own.values()]  # type: ignore[no-untyped-call]
     _hooked.update(own)
     try:
         backward()
@@ -75,34 +70,39 @@ def _scaling(backward: Callable[[], None], leaves: list[Tensor], factor: float) 
         _hooked.difference_update(own)
         for hook in hooks:
             hook.remove()
-    for parameter, debt in list(_debts.items()):
-        if parameter.grad is not None:
-            debt.gradient, debt.version = parameter.grad, parameter.grad._version
+    for parameter in own.values():
+        if debt := vars(parameter).get(_DEBT):
+            vars(parameter)[_DEBT] = debt[0], _norm(parameter.grad), serial
 
 
-def _scale(parameter: Tensor, factor: float, gradient: Tensor | None) -> Tensor | None:
+def _scale(parameter: Tensor, factor: float, serial: int, gradient: Tensor | None) -> Tensor | None:
     if gradient is None or factor == 1:
         return None
-    if _BY_ROWS in vars(parameter):
-        return gradient * factor if factor else torch.zeros_like(gradient)  # An empty batch may give NaN.
-    amount = gradient.detach() * (factor - 1)
-    if debt := _debts.get(parameter):
-        debt.amount += amount
-    else:
-        _debts[parameter] = _Debt(amount)
+    if not factor:  # An empty batch may give NaN.
+        return torch.zeros_like(gradient) if parameter in _at_once else None
+    if parameter in _at_once:
+        return gradient * factor
+    amount, debt = gradient.detach() * (factor - 1), vars(parameter).get(_DEBT)
+    vars(parameter)[_DEBT] = (debt[0] + amount if debt else amount), 0.0, serial
     return None
 
 
-def _debt_of(parameter: Tensor) -> _Debt | None:
-    """It goes with a gradient that has been dropped or zeroed, and cannot follow any other change."""
-    debt: _Debt | None = _debts.get(parameter)
-    now = parameter.grad
-    if debt and not (now is not None and now is debt.gradient and now._version == debt.version):
-        if now is None or not now.to_dense().any():
-            del _debts[parameter]
-            return None
-        debt.is_spoilt = True
-    return debt
+def _follow(parameter: Tensor, serial: int) -> float:
+    """Scale its debt as the loop has scaled its gradient, and return that ratio. With 0, it has no debt."""
+    if not (debt := vars(parameter).pop(_DEBT, None)):
+        return 0
+    amount, norm, its_serial = debt
+    ratio: float = _norm(parameter.grad) / norm if norm and its_serial == serial else 0
+    if ratio:
+        vars(parameter)[_DEBT] = debt if ratio == 1 else (amount * ratio, _norm(parameter.grad), serial)
+    return ratio
+
+
+def _norm(gradient: Tensor | None) -> float:
+    if gradient is None:
+        return 0
+    values = gradient.detach().coalesce().values() if gradient.is_sparse else gradient.detach()
+    return values.abs().sum(dtype=torch.float64).item()
 
 
 def _leaves(tensors: Any) -> list[Tensor]:
@@ -117,8 +117,8 @@ def _leaves(tensors: Any) -> list[Tensor]:
 
 
 def _after_step(optimiser: Optimizer, *_: object) -> None:
-    """A step that a rank takes by itself ends an accumulation too."""
-    if (weights := GradientWeights.of_this_member) and weights.first:
-        parameters = (each for group in optimiser.param_groups for each in group["params"])
-        if any(_BY_ROWS in vars(each) for each in parameters):
-            weights.end_accumulation()
+    """A step on gradients that were not averaged by rows ends an accumulation too."""
+    if (weights := GradientWeights.of_this_member) and weights.first and (weights.has_debts or _at_once):
+        for parameter in (each for group in optimiser.param_groups for each in group["params"]):
+            if vars(parameter).pop(_DEBT, None) or parameter in _at_once:
+                weights.end_accumulation()

@@ -9,7 +9,7 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
 
-from drumline.torch.accumulation import count_by_rows
+from drumline.torch.accumulation import divisor_of, settle
 from drumline.torch.flat import is_wide
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.table_gradients import tables_among
@@ -32,14 +32,16 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     or `None`, and outside a batch, ranks count equally if no batch has passed. A parameter that no counted
     rank has a gradient for gets `None`, so that optimisers skip it. Sparse gradients stay sparse.
 
-    If several batches have had a backward pass each, each batch is weighted by its own rows.
+    If several batches have had a backward pass each, each batch is weighted by its own rows, unless the loop
+    has divided the gradients by the rank's rows.
 
     If the ranks' parameters differ in the first step that calls this, all take those of rank 0. If they
     drift apart later, the run stops.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
-    count_by_rows(parameters, gang._tracker.gradient_weights)
-    weight, is_first = gang._gradient_weight(module)
+    weights = gang._tracker.gradient_weights
+    weight, is_first = gang._gradient_weight(module, divisor_of(parameters, weights.serial))
+    settle(parameters, weights)
     if is_first and module not in _compared:
         end_set_up()
         _make_equal(gang, list(module.parameters()))

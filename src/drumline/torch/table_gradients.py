@@ -7,6 +7,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import numpy as np
 import torch
+from torch._compile import _disable_dynamo
 from torch.autograd.grad_mode import _unsafe_preserve_version_counter
 from torch.optim.optimizer import Optimizer, register_optimizer_step_pre_hook
 
@@ -222,7 +223,7 @@ def _follow_arrays() -> None:
         return from_numpy(array)
 
     as_tensor.__qualname__ = "from_numpy"  # By which a pickle finds it.
-    torch.from_numpy = as_tensor  # type: ignore[assignment]
+    torch.from_numpy = _disable_dynamo(as_tensor)  # type: ignore[arg-type]
 
 
 @cache

@@ -109,3 +109,11 @@ def test_a_copy_that_fails_leaves_nothing():
 
     dl.train(counting, rows(), workers=1, name="failing")
     assert dl.get(drafts_after_a_failure.remote(dl.load_checkpoint("failing").tables["stops"])) == []
+
+
+def test_compiled_code_may_call_from_numpy_beside_a_table():
+    def fit(gang):
+        embedding(gang)
+        return torch.compile(lambda x: torch.from_numpy(x) * 2, backend="eager")(np.ones(1)).item()
+
+    assert dl.train(fit, workers=1).values == [2]

@@ -61,6 +61,7 @@ _DESCRIPTORS = (staticmethod, classmethod, property)
 WEAK: tuple[Any, ...] = (weakref.ReferenceType, *weakref.ProxyTypes)
 CACHE = functools._lru_cache_wrapper
 _LAZY: Any = getattr(types, "LazyImportType", None)  # From Python 3.15.
+_fixed_classes: list[type] = []
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 # Each process keeps its own of these in a DistributedDataParallel: the native reducer, flags that describe
 # it, and lists that are made again for every exchange.
@@ -129,8 +130,8 @@ def _kind_of_instances(cls: Any) -> Kind | None:
         return "whole" if hasattr(cls, "__next__") else "fixed"
     if package in ("drumline", "logging") and not (torch and issubclass(cls, torch.nn.Module)):
         return "fixed"
-    if any(base.__name__ == "_TorchDynamoContext" for base in cls.__mro__):
-        return "fixed"  # It holds the options of `torch.compile`, and its pickle loses them.
+    if issubclass(cls, tuple(_fixed_classes)):
+        return "fixed"
     is_open = (
         is_users(cls.__module__) or hasattr(cls, "load_state_dict") or issubclass(cls, argparse.Namespace)
     )
@@ -160,6 +161,11 @@ def _has_plain_memory(array: Any) -> bool:
         return type(array) in (np.ndarray, np.memmap) and not array.dtype.hasobject
     is_lazy = isinstance(array, sys.modules["torch"].nn.parameter.UninitializedTensorMixin)
     return not (is_lazy or array.is_meta or array.is_nested)
+
+
+def count_as_fixed(cls: type) -> None:
+    _fixed_classes.append(cls)
+    _kind_of_instances.cache_clear()
 
 
 def count_as_users(module: str) -> None:

@@ -5,15 +5,20 @@ import importlib
 from typing import Any
 
 from drumline.runtime.on_import import on_import
+from drumline.training.member.carried.kinds import count_as_fixed
 
 MOST_KERNELS = 64  # For one compiled function.
 
 
-def make_libraries_repeat(is_deterministic: bool) -> None:
-    if is_deterministic:
-        on_import("torch._dynamo", _compile_each_shape)
+def make_libraries_repeat(is_deterministic: bool, began_in: int) -> None:
+    if began_in >= 6:  # An earlier run resumes as its own release would have.
+        on_import("torch._dynamo", _keep_compile_options)
+        if is_deterministic:
+            on_import("torch._dynamo", _compile_each_shape)
     # TorchScript would rewrite a function after its first calls, and its gradients would round otherwise.
     on_import("torch", lambda torch: torch.jit.set_fusion_strategy([]))
+    # If two threads make MKL's first vector call together, one may get other bits.
+    on_import("torch", lambda torch: torch.ones(1).sqrt())
     on_import("sklearn.feature_extraction.text", _pickle_vectorizers_alike)
 
 
@@ -24,6 +29,11 @@ def advise_on_library(error: BaseException) -> None:
             "shapes that vary, write torch.compile(model, dynamic=True). Or set "
             "torch.compiler.config.recompile_limit higher in the training function."
         )
+
+
+def _keep_compile_options(dynamo: Any) -> None:
+    """The pickle of the object that holds them loses them."""
+    count_as_fixed(dynamo.eval_frame._TorchDynamoContext)
 
 
 def _compile_each_shape(dynamo: Any) -> None:

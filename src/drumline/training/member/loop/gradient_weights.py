@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple
 
-Gather = Callable[[tuple[int, bool]], list[tuple[int, bool]]]
+Gather = Callable[[tuple[Any, ...]], list[tuple[Any, ...]]]
 
 
 class Weight(NamedTuple):
@@ -37,7 +37,9 @@ class GradientWeights:
         self._share: Callable[[], Share | None] = lambda: None
         self.first: Share | None = None  # The first batch with a backward pass since the last averaging.
         self._is_past_first = False
-        self.has_debts = self.has_lost_debts = False  # See `drumline.torch.accumulation`.
+        self.has_debts = False  # See `drumline.torch.accumulation`.
+        self.serial = 0  # Of the newest accumulation.
+        self.is_by_batch = False  # Whether the last averaging weighed each batch by itself.
 
     def follow(self, share: Callable[[], Share | None]) -> None:
         """`share` gives that of the training batch in hand."""
@@ -57,18 +59,18 @@ class GradientWeights:
         """The factor for this pass's gradients."""
         if self._pending_rows is None or not (share := self._share()) or not share.total:
             return 1
-        first = self.first = self.first or (share if share.own else None)
-        return share.own * first.total / (share.total * first.own) if first else 1
+        if not self.first and share.own:
+            self.first, self.serial = share, self.serial + 1
+        return share.own * self.first.total / (share.total * self.first.own) if self.first else 1
 
     def end_accumulation(self) -> None:
-        self.first, self._is_past_first = None, False
+        self.first, self._is_past_first, self.has_debts = None, False, False
 
-    def take(self, module_id: int, in_batch: bool, gather: Gather) -> Weight:
+    def take(self, module_id: int, in_batch: bool, gather: Gather, divisor: float | None) -> Weight:
         """Several modules that are averaged with no batch between them get the same weight."""
         if self._pending_rows is not None:
-            self._weight = self._weigh(self._pending_rows, gather)
+            self._weight = self._weigh(self._pending_rows, gather, divisor)
             self._pending_rows, self._flushed = None, None if in_batch else set()
-            self.has_debts = self.has_lost_debts = False
             self.end_accumulation()
         if in_batch:
             return self._weight
@@ -78,11 +80,19 @@ class GradientWeights:
         self._flushed.add(module_id)
         return self._weight
 
-    def _weigh(self, rows: int, gather: Gather) -> Weight:
-        """A rank that has skipped passes cannot tell by itself whether the loop makes one for each batch."""
+    def _weigh(self, rows: int, gather: Gather, divisor: float | None) -> Weight:
+        """A rank that has skipped passes cannot tell by itself whether the loop makes one for each batch.
+
+        A loop that has divided its gradients by the rank's rows has made their mean itself.
+        """
+        self.is_by_batch = False
         if self._rows_before is not None and self.of_this_member:
-            counts, have_accumulated = zip(*gather((rows, self._is_past_first)), strict=True)
-            if any(have_accumulated) and len(set(counts)) > 1:
+            is_mean = divisor and abs(divisor - rows) < 0.5
+            counts, have_accumulated, are_means = zip(
+                *gather((rows, self._is_past_first, is_mean)), strict=True
+            )
+            if any(have_accumulated) and len(set(counts)) > 1 and set(are_means) - {None} != {True}:
+                self.is_by_batch = True
                 return Weight(sum(counts) * self.first.own / self.first.total if self.first else 0, rows)
         return Weight(rows, rows)
 
@@ -94,15 +104,14 @@ class GradientWeights:
 
     def state(self) -> tuple[Any, ...]:
         counts = self._pending_rows, self._first_step
-        if self._pending_rows is None:
+        if not self.of_this_member:
             return counts
-        first, has_debts = self.first and tuple(self.first), self.has_debts or self.has_lost_debts
-        return *counts, self._rows_before, first, self._is_past_first, has_debts
+        first, before = self.first and tuple(self.first), None if counts[0] is None else self._rows_before
+        return *counts, before, first, self._is_past_first, self.has_debts, self.serial
 
     def restore(self, state: tuple[Any, ...] | None) -> None:
         """Checkpoints of 0.1.0 and 0.2.0 have no state, and are past their first step."""
         self._pending_rows, self._first_step, *accumulation = state or (None, -1)
-        self.end_accumulation()
         if accumulation:
-            self._rows_before, first, self._is_past_first, self.has_lost_debts = accumulation
+            self._rows_before, first, self._is_past_first, self.has_debts, self.serial = accumulation
             self.first = first and Share(*first)
