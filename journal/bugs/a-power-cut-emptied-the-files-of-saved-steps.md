@@ -6,6 +6,6 @@
 
 **Cause.** The checkpoint was durable, and the files that its steps had written were not.
 
-**Fix.** Before each snapshot, a rank syncs the files that it is seen to have written, and their folders. That adds an `fsync` for each to the pause of a checkpoint. Native writes, and runs with `deterministic=False`, are not seen.
+**Fix.** Before each snapshot, a rank syncs the files that it is seen to have written. Syncing their folders too made those inputs of the run, so that a retry trained it again. A new file's name therefore rests on the file system's committing it with the file. That adds an `fsync` for each to the pause of a checkpoint. Native writes, and runs with `deterministic=False`, are not seen.
 
 **Test.** `tests/training/test_files_of_saved_steps.py`.

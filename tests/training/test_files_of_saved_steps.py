@@ -26,7 +26,7 @@ def test_they_are_on_the_disk_before_their_step_is_saved(tmp_path):
                     return set(os.synced)
 
     [synced] = dl.train(fit, dl.range(80), workers=1, checkpoint_every=4).values
-    assert synced == {str(tmp_path / name) for name in ("", "best", "log")}
+    assert synced == {str(tmp_path / name) for name in ("best", "log")}
 
 
 def test_no_rank_reads_what_another_wrote_in_a_lost_step(tmp_path):
