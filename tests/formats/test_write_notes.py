@@ -6,9 +6,15 @@ import msgspec
 
 from drumline.data.io.receipts import GangMark, Receipt, Spread, receipt_at
 from drumline.data.io.written_names import WriteId
+from drumline.data.lake.other_writers import MeansNote
+from drumline.data.lake.states import SnapshotNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.early_reads import Answer, AnswersNote
+from drumline.data.reruns.queries import QueriesNote
+from drumline.data.reruns.read_files import ReadFiles
 from drumline.data.reruns.write_rules import Place, Step, WriteNote
+from drumline.runtime.reruns.generators import Move
+from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.own_marks import LeftOutNote
 from drumline.runtime.reruns.places import Round
 
@@ -42,18 +48,14 @@ NOTES = [
 WITH_PROOFS = msgspec.structs.replace(
     NOTES[0],
     height=3,
-    paths="paths",
     above="above",
-    distinct="distinct",
     outside={"outside"},
     is_input_old=True,
     keeps_rows=True,
-    steady_query="steady",
     table_before="before",
     is_table_unread=True,
     by_row=["added", "whole"],
     newest_ns=1799366400 * 10**9,
-    chosen=["times", "rows"],
     completes="fedcba9876543210",
 )
 
@@ -79,3 +81,21 @@ def test_a_gangs_receipt_is_read_from_its_name():
     receipt = Receipt(7, "/table", 512, WriteId("0123456789abcdef", 1), mark, Spread(4, "9f8e7d6c"))
     assert receipt_at(f"/table/{name}") == receipt and receipt.name == name
     assert (mark.moment, mark.place, mark.proof) == ("a1", ["a1", "b2"], "c3")
+
+
+NOTES_OF_0_7 = [
+    msgspec.structs.replace(
+        WITH_PROOFS, exact="exact", steps={"a"}, added_steps={"b"}, read=ReadFiles(["/in"], b"mark", "all", 7)
+    ),
+    OnceNote("trial", b"pickle", {}, {"random": Move("before", b"after")}, "above"),
+    SnapshotNote("0123456789abcdef", 1, "42:3", 6.0, is_watched=True),
+    MeansNote({"table"}),
+    LeftOutNote("/table", ["/in/b.parquet"], 6.0),
+    QueriesNote(5, writes=["0123456789abcdef"]),
+]
+
+
+def test_what_release_0_7_0_added_opens_whole():
+    stored = Path(__file__).with_name("job-notes-0.7.bin").read_bytes()
+    kinds = WriteNote | OnceNote | SnapshotNote | MeansNote | LeftOutNote | QueriesNote
+    assert msgspec.msgpack.decode(stored, type=list[kinds]) == NOTES_OF_0_7

@@ -383,7 +383,7 @@ def test_a_resume_under_another_setting_is_refused_but_not_for_a_start_time(shar
                 seen.append(1)
     data = dl.range(50).map_batches(scaling.scale)
     for scaling.RATE, stop in (2, 3), (3, 9), (2, 9):
-        scaling.started = round(time.time(), 3) - 0.0005  # Whole milliseconds would pass for a setting.
+        scaling.started = time.time_ns() // 10**6 / 1000
         stop > 3 and open("scaled goes on", "w").close()
         try:
             dl.train(fit, data, workers=1, name="scaled", resume=stop > 3, checkpoint_every=1)

@@ -2,8 +2,6 @@
 
 import json
 
-# For a program that spells out the time. A full quarter of an hour is not taken for a reading of the clock.
-OFF_THE_QUARTER = "while (time.time() + 10) % 900 < 11: time.sleep(0.1)"
 PRELUDE = """
 import datetime as dt, json, os, pathlib, shutil, signal, sys, threading, time
 import numpy as np, polars as pl

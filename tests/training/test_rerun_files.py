@@ -24,11 +24,13 @@ def stage(name, rate, start=lambda: 0, each=lambda w: None, end=lambda w: None, 
     def fit(gang):
         gang.track(w=(w := np.zeros(1) + start() + 0 * len(label)))
         for epoch in gang.epochs(2):
+            for batch in epoch.batches(1) if label else ():  # Only steps show what a label does.
+                pass
             w += rate
             gang.rank or each(w.item())
         gang.all_reduce(np.ones(1))
         gang.rank or end(w.item())
-    dl.train(fit, name=name, **{"workers": 1} | options)
+    dl.train(fit, dl.range(1) if label else None, name=name, **{"workers": 1} | options)
 
 load, save = lambda: read("w"), lambda w: write("w", w)
 add = lambda w: write("history", [*read("history", []), w])

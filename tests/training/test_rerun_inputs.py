@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from tests.data.engine.test_stopped_programs import kept
 from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
@@ -48,9 +49,11 @@ answer(began_at, seen + unseen)
     assert answer_of(cluster, program) == [4, TOTAL]
 
 
-def test_an_unfinished_run_keeps_what_was_fitted_on_its_times(cluster):
-    program = """
-now = dt.datetime.now()
+@pytest.mark.parametrize("has_once", [False, True])
+def test_what_was_fitted_on_a_time_needs_once(cluster, has_once):
+    program = f"now = {kept('dt.datetime.now()', has_once)}"
+    program += """
+answer_refusals()
 if not again:
     times = [now + dt.timedelta(microseconds=number - 99) for number in range(400)]
     pl.DataFrame({"id": range(400), "at": times}).write_parquet(top / "rows.parquet")
@@ -58,15 +61,16 @@ rows = dl.read_parquet(top / "rows.parquet").filter(c("at") <= now).select("id")
 scaler = dl.Scaler.fit(rows, "id")
 answer(train_and_lose_machine(scaler.transform(rows))[0], scaler.mean["id"])
 """
-    assert answer_of(cluster, program) == [4, 49.5]
+    found = answer_of(cluster, program)
+    assert found == [4, 49.5] if has_once else "The checkpoint is kept. Keep now" in found[0]
 
 
-def test_an_unfinished_run_whose_file_was_replaced_begins_anew(cluster):
+def test_an_unfinished_run_whose_file_was_replaced_is_refused(cluster):
     program = f"{LAKE}\nanswer(*train_and_lose_machine(rows, before_loss=lambda: land('first', [1] * 50)))"
-    assert answer_of(cluster, program, "starts anew") == [0, 50]
+    assert "its data or options are not the same" in answer_of(cluster, f"answer_refusals()\n{program}")[0]
 
 
-def test_an_unfinished_run_notices_a_replacement_of_the_same_size_and_time(cluster):
+def test_an_unfinished_run_goes_on_with_an_equal_copy_of_the_same_size_and_time(cluster):
     program = f"""{LAKE}
 def replace():
     was = os.stat(lake / "first.parquet")
@@ -75,17 +79,18 @@ def replace():
 
 answer(*train_and_lose_machine(rows, before_loss=replace))
 """
-    assert answer_of(cluster, program, "starts anew") == [0, TOTAL]
+    assert answer_of(cluster, program) == [4, TOTAL]
 
 
-@pytest.mark.parametrize(("factor", "expected"), [(1, [4, TOTAL]), (2, [0, 2 * TOTAL])])
-def test_an_unfinished_run_goes_on_unless_a_rewritten_file_has_changed(cluster, factor, expected):
+@pytest.mark.parametrize("factor", [1, 2])
+def test_an_unfinished_run_goes_on_unless_a_rewritten_file_has_changed(cluster, factor):
     program = f"""
 pl.DataFrame({{"factor": [{factor} if again else 1]}}).write_csv(top / "settings.csv")
 fit = lambda gang: summing(pl.read_csv(top / "settings.csv")["factor"].item())(gang)
-answer(*train_and_lose_machine(dl.range(100), fit, name=None))
+answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, name=None))
 """
-    assert answer_of(cluster, program) == expected
+    found = answer_of(cluster, program)
+    assert found == [4, TOTAL] if factor == 1 else "settings.csv has changed" in found[0]
 
 
 @pytest.mark.parametrize(

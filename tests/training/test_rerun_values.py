@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from drumline.data.logical.set_variables import without_clock_readings
 from drumline.runtime.reruns import fresh, places
+from drumline.training.reruns.values import Parted
 from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))
@@ -42,17 +42,15 @@ UUID, MATTERS = "uuid.uuid4().hex", "(1 + (value != FIRST))"
 UNFINISHED = {
     "a fresh id": (UUID, {}, "", True),
     "a drawn tag": ("os.urandom(4).hex(), secrets.token_urlsafe(8)", {}, "", True),
-    "not compared": (UUID, {}, "deterministic=False", True),
-    "of the process": (
-        "os.getpid(), time.perf_counter(), f'{time.time_ns():x}{os.getpid():04x}a'",
-        {},
-        "",
-        True,
-    ),
-    "a time that is not compared": ("time.time()", {}, "deterministic=False", True),
-    "first state": (UUID, {"set_up": f"total += {MATTERS} - 1"}, "", True),
-    # A trial of the new value must be stopped before it logs a second epoch, or the run is trained again.
-    "epochs": (UUID, {"epochs": MATTERS, "factor": "1 if gang.step < 19 else time.sleep(600)"}, "", True),
+    "not compared": (UUID, {}, "deterministic=False", False),
+    "kept and not compared": ("dl.once('id', uuid.uuid4)", {}, "deterministic=False", True),
+    "a start": ("time.perf_counter()", {}, "", True),
+    "the process id": ("os.getpid()", {}, "", False),
+    "a long id from elsewhere": ("f'{time.time_ns():x}{os.getpid():04x}a'", {}, "", False),
+    "a time that is not compared": ("time.time()", {}, "deterministic=False", False),
+    "first state": (UUID, {"set_up": f"total += {MATTERS} - 1"}, "", False),
+    "epochs": (UUID, {"epochs": MATTERS}, "", False),
+    "kept for its epochs": ("dl.once('id', uuid.uuid4)", {"epochs": MATTERS}, "", True),
     "later steps": (UUID, {"factor": f"{MATTERS} if gang.step > 3 else 1"}, "shuffle=False", True),
     "a number": ("value", {"epochs": "2", "factor": "value ** epoch.index"}, "", False),
     "a text": ("f'schedule {value}'", {}, "", False),
@@ -125,15 +123,15 @@ answer(*train_and_lose_machine(dl.read_parquet(stage)))
 def test_other_rows_in_a_fresh_folder_are_not_replaced_by_the_first_attempts(cluster):
     program = """import tempfile
 dl.range(100).select(c("id") * (1 + again)).write_parquet(stage := tempfile.mkdtemp(dir=top))
-answer(*train_and_lose_machine(dl.read_parquet(stage)))
+answer_refusals(), answer(*train_and_lose_machine(dl.read_parquet(stage)))
 """
-    assert answer_of(cluster, program) == [0, 2 * TOTAL]
+    assert "its data or options are not the same" in answer_of(cluster, program)[0]
 
 
 def test_a_run_goes_on_though_the_program_has_set_the_time_in_a_module(cluster):
     cluster.write("START = 0\ndef note():\n    return START", "logs.py")
     program = f"""import logs
-logs.START = round(time.time(), 3) - 0.0005  # Whole milliseconds would pass for a setting.
+logs.START = time.time_ns() // 10**6 / 1000
 {using(set_up="logs.note()").replace("logged {value}", "logged")}
 answer(*train_and_lose_machine(dl.range(100), fit))
 """
@@ -205,9 +203,9 @@ lose_machine(), answer(result)
     assert answer_of(cluster, program) == [2 * TOTAL]
 
 
-def test_an_unnamed_run_with_another_value_is_another_call(cluster):
-    program = f"{using()}\nanswer(*train_and_lose_machine(dl.range(100), fit, name=None))"
-    assert answer_of(cluster, program, "a run with no name starts anew") == [0, TOTAL]
+def test_an_unnamed_run_with_another_value_is_refused_too(cluster):
+    program = f"{using()}\nanswer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, name=None))"
+    assert "cannot go on with run 'r1': value is not the same" in answer_of(cluster, program)[0]
 
 
 def test_an_unnamed_run_goes_on_if_its_function_only_holds_the_time(cluster):
@@ -269,10 +267,7 @@ def test_a_date_is_not_taken_for_a_time_of_day(monkeypatch, date):
     assert fresh.parts_of(f"{date} at 20:26:01") == ["20:26:01"]
 
 
-NOW = """
-while not (now := dt.datetime.now()).second and not now.minute % 15:  # That would be no reading.
-    time.sleep(0.02)
-"""
+NOW = "\nnow = dt.datetime.now()\n"
 LATE = {"epochs": "2", "factor": "2 if epoch.index and str(value) != (top / 'first').read_text() else 1"}
 STAGED = "json.load(open(os.path.join(top, value)))"
 FINISHED = {
@@ -283,8 +278,8 @@ FINISHED = {
     "in the steps": (
         "uuid.uuid4()",
         {"factor": "1 + (str(value) != (top / 'first').read_text())"},
-        TOTAL,
-        False,
+        2 * TOTAL,
+        True,
     ),
     "below the loop": (
         "uuid.uuid4()",
@@ -369,7 +364,7 @@ LABELS = {
     "time of day": ("now.strftime('started at %H:%M:%S')", True),
     "another spelling": ("now.strftime('%d.%m.%Y %H.%M.%S')", True),
     "as a date is spelled": ("now.strftime('%H.%M.%S')", False),
-    "a fixed time and an id": ("dl.once('at', lambda: time.strftime('%H:%M:%S')), os.getpid()", True),
+    "a fixed time and an id": ("dl.once('at', lambda: time.strftime('%H:%M:%S')), os.urandom(4).hex()", True),
     "another time": ("time.ctime(time.time() - 7620)", False),  # In no time zone is that the present.
 }
 
@@ -385,11 +380,10 @@ answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit, before_los
     assert found == [4, 4950] if goes_on else "label is not the same" in found[0]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it passes for a setting")
-def test_a_modules_reading_on_a_whole_millisecond_is_a_reading():
-    assert without_clock_readings({"START": round(time.time() - 0.01, 3)}) == {"START": None}
+def test_a_reading_on_a_whole_millisecond_or_a_full_hour_is_a_label(monkeypatch):
+    set_clock(monkeypatch, now := dt.datetime(2027, 1, 8, 2, 0, 5, tzinfo=dt.UTC), age_s=10)
+    assert all(each.fresh for each in Parted([now.timestamp() - 0.001, "night-20270108-0200"]).values)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it passes for the process id")
 def test_a_number_inside_a_loops_variable_may_equal_the_process_id():
     assert places._plain(("shard", os.getpid())) == ["shard", str(os.getpid())]

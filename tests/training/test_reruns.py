@@ -3,6 +3,7 @@
 import polars as pl
 import pytest
 
+from tests.data.engine.test_stopped_programs import kept
 from tests.training.restarting import PRELUDE, answer_of
 
 
@@ -21,9 +22,11 @@ answer(*ThreadPoolExecutor(4).map(trial, [3, 2, 2, 1], [10, 20, 10, 10]))
     assert (cluster.work / "begun").read_text().split() == ["1", "2", "2", "3"]
 
 
-def test_a_filter_on_the_clock_keeps_the_first_attempts_rows(cluster):
-    program = """
-now = dt.datetime.now()
+@pytest.mark.parametrize("has_once", [False, True])
+def test_a_filter_on_the_clock_needs_once(cluster, has_once):
+    program = f"now = {kept('dt.datetime.now()', has_once)}"
+    program += """
+answer_refusals()
 if not again:
     times = [now + dt.timedelta(microseconds=number - 99) for number in range(400)]
     pl.DataFrame({"id": range(400), "at": times}).write_parquet(top / "rows.parquet")
@@ -33,10 +36,9 @@ by_function = rows.map_batches(lambda frame: frame.filter(c("at") > now), schema
 stored = rows.filter(c("at") > now, c("id") >= 300).select("id").materialize()
 answer(*train_and_lose_machine(dl.concat([by_expression, by_function, stored])))
 """
-    assert answer_of(cluster, program) == [
-        4,
-        sum(range(100, 200)) + sum(range(100, 400)) + sum(range(300, 400)),
-    ]
+    total = sum(range(100, 200)) + sum(range(100, 400)) + sum(range(300, 400))
+    found = answer_of(cluster, program, "" if has_once else "would be refused after a restart. Keep now")
+    assert found == [4, total] if has_once else "The checkpoint is kept. Keep now" in found[0]
 
 
 def test_finished_writes_are_not_made_again(cluster):
@@ -183,20 +185,23 @@ answer(*sums)
     ("first_line", "began_at"),
     [
         ("", 4),
-        ("rows = rows.with_columns(at=pl.lit(dt.datetime.now()))", 4),
+        ("rows = rows.with_columns(at=pl.lit(dt.datetime.now()))", None),
+        ("rows = rows.with_columns(at=pl.lit(dl.once('now', dt.datetime.now)))", 4),
         ("one = dl.put(1); rows = rows.map_batches(lambda f: f * dl.get(one), schema=rows.schema)", 4),
-        ("rows = rows if again else rows.select(c('id') * 2)", 0),
+        ("rows = rows if again else rows.select(c('id') * 2)", None),
     ],
-    ids=["same", "clock", "reference", "other rows"],
+    ids=["same", "clock", "kept clock", "reference", "other rows"],
 )
 def test_an_unfinished_run_goes_on_unless_its_input_is_written_anew(cluster, first_line, began_at):
     program = f"""
+answer_refusals()
 rows = dl.range(100)
 {first_line}
 rows.write_parquet(top / "stage", overwrite=True)
 answer(*train_and_lose_machine(dl.read_parquet(top / "stage").select("id")))
 """
-    assert answer_of(cluster, program) == [began_at, sum(range(100))]
+    found = answer_of(cluster, program)
+    assert found == [began_at, sum(range(100))] if began_at else "Nothing was written" in found[0]
 
 
 def test_cached_functions_of_the_program_reach_workers_and_tell_calls_apart(cluster):
@@ -399,13 +404,17 @@ ONE_ROUND_PER_START = {
     "result = trained(lambda gang: pl.read_parquet(top / 'in').item())",
     "write": "stage(pending()[0])\ndl.read_csv(top / 'day.csv').write_parquet(top / 'out', overwrite=True)\n"
     "result = dl.read_parquet(top / 'out').collect().item()",
+    "write with a key": "stage(day := pending()[0])\nrows = dl.read_csv(top / 'day.csv')\n"
+    "dl.once(f'day {day}', lambda: rows.write_parquet(top / 'out', overwrite=True))\n"
+    "result = dl.read_parquet(top / 'out').collect().item()",
 }
 
 
 @pytest.mark.parametrize("kind", ONE_ROUND_PER_START)
 def test_a_program_that_does_one_round_per_start_gets_the_next_rounds_result(cluster, kind):
     program = f"{ONE_ROUND_PER_START[kind]}\nfinish(1), lose_machine(), answer(result)"
-    assert answer_of(cluster, SETTINGS + program) == [2]
+    [found] = answer_of(cluster, f"{SETTINGS}answer_refusals()\n{program}")
+    assert "has rows from a file that has changed" in found if kind == "write" else found == 2
 
 
 def test_a_round_loads_the_checkpoint_of_the_rounds_that_were_skipped(cluster):

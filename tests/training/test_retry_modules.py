@@ -54,10 +54,12 @@ answer(*dl.train(fit, workers=1, name="night").values, dl.load_checkpoint("night
     assert first == same and edited[0] == 2
 
 
-def test_a_start_time_in_a_module_does_not_train_a_finished_run_again(night):
-    program = """import util
-util.started = round(time.time(), 3) - 0.0005  # Whole milliseconds would pass for a setting.
-dl.train(lambda gang: util.log() or gang.track(n=[1]), workers=1, name="night")
+@pytest.mark.parametrize("rest", ["summing()(gang)", "gang.track(n=[1])"], ids=["steps", "no steps"])
+def test_a_start_time_in_a_module_keeps_a_finished_run_whose_steps_can_be_compared(night, rest):
+    program = f"""import util
+util.started = time.time_ns() // 10**6 / 1000
+dl.train(lambda gang: util.log() or {rest}, dl.range(100), workers=1, name="night")
 answer(dl.load_checkpoint("night").run)
 """
-    assert night(program, {"util.py": LOG}) == night(program, {"util.py": LOG})
+    first, second = (night(program, {"util.py": LOG}) for _ in range(2))
+    assert (first == second) == ("summing" in rest)

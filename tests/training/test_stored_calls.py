@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from tests.data.engine.test_stopped_programs import kept
 from tests.support.seccomp import WITHOUT_SECCOMP
 from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
@@ -48,7 +49,7 @@ out = top / uuid.uuid4().hex
 
 def fit(gang):
     out.mkdir(exist_ok=True)
-    gang.track(seen=(seen := []))
+    gang.track(seen=(seen := []), weight=np.zeros(1))
     for epoch in gang.epochs(2):
         for batch in epoch.batches(10):
             while gang.step == 5 and (top / "hold").exists():
@@ -66,25 +67,22 @@ answer((out / "model").read_text(), (out / "early").exists(), dl.load_checkpoint
 TIMED = """import util
 began = time.perf_counter()
 time.sleep(0.01)
-util.TIMES["prepare"] += time.perf_counter() - began
+util.TIMES["prepare"] += {}
 inner = summing()
 fit = lambda gang: util.show() or {}
 answer_refusals(), answer(*train_and_lose_machine(dl.range(100), fit))
 """
 
 
-@pytest.mark.parametrize("is_used", [False, True])
-def test_a_timing_in_a_module_is_no_other_call_unless_it_changes_the_steps(cluster, is_used):
+@pytest.mark.parametrize("has_once", [False, True])
+def test_a_timing_in_a_module_needs_once(cluster, has_once):
     cluster.write("TIMES = {'prepare': 0.0}\ndef show():\n    print(TIMES)\n", "util.py")
-    found = answer_of(
-        cluster, TIMED.format("summing(util.TIMES['prepare'])(gang)" if is_used else "inner(gang)")
-    )
-    assert "cannot go on with run 'held'" in found[0] if is_used else found == [4, 4950]
+    found = answer_of(cluster, TIMED.format(kept("time.perf_counter() - began", has_once), "inner(gang)"))
+    assert found == [4, 4950] if has_once else "cannot go on with run 'held'" in found[0]
 
 
 DRAWN = "np.random.default_rng(int(again)).uniform(0.003, 0.009)"
-FEW_BITS = pytest.mark.xfail(strict=True, reason="it has as few bits as a difference of clock readings")
-DECAYS = f"float({DRAWN})", "0.25 * again", pytest.param(f"float(np.float32({DRAWN}))", marks=FEW_BITS)
+DECAYS = f"float({DRAWN})", "0.25 * again", f"float(np.float32({DRAWN}))"
 
 
 @pytest.mark.parametrize("decay", DECAYS, ids=["uniform", "round", "float32"])

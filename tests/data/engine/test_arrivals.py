@@ -10,7 +10,6 @@ import polars as pl
 import pytest
 
 from drumline.data.reruns import arrivals
-from drumline.errors import ResumeError
 from tests.data.engine.test_stopped_programs import run
 from tests.support.waiting import wait_for
 
@@ -62,13 +61,6 @@ def test_a_file_on_another_kind_of_file_system_counts_as_read(table, monkeypatch
     assert not arrivals.were_never_read([table])
 
 
-def test_a_new_time_must_choose_the_same_rows():
-    arrivals.check_same_choice("out", ["then", "rows"], ["now", "rows"])
-    for present in ["now", "other rows"], ["now"]:
-        with pytest.raises(ResumeError, match="new time brings other rows"):
-            arrivals.check_same_choice("out", ["then", "rows"], present)
-
-
 def parquet(value):
     pl.DataFrame({"v": [value]}).write_parquet(buffer := io.BytesIO())
     return buffer.getvalue()
@@ -81,7 +73,7 @@ def parquet(value):
         ("a", 2, "written", "", [0, 1], "brings other files"),
         ("b", 2, "written", "", [0, 1, 2], ""),
         ("b", 2, "", "", [0, 1], ""),
-        ("b", 2, "", "os.system('true')", [0, 1], "in/b.parquet. It may have marked"),
+        ("b", 2, "", "os.system('true')", [0, 1], "in/b.parquet. The program would now have started"),
     ],
     ids=["put again", "replaced", "grown", "left out", "left out and marked"],
 )

@@ -5,8 +5,7 @@ import os
 import polars as pl
 import pytest
 
-from tests.data.engine.test_stopped_programs import run
-from tests.training.restarting import OFF_THE_QUARTER
+from tests.data.engine.test_stopped_programs import kept, run
 
 DAYS = """
 import shutil
@@ -18,7 +17,7 @@ for day in "ab":
     write(read(f"in/{day}.parquet"), f"out/day={day}")
 """
 OTHER_ROWS = "write_days(dl.range(1).select(v=c('id') + 7, day=pl.lit('a')))"
-INBOX = """
+INBOX = """import tempfile
 if not is_first("began"):
     pl.DataFrame(dict(v=[3])).write_parquet(HERE / "in/b.parquet")
 new = sorted((HERE / "in").iterdir())
@@ -120,10 +119,11 @@ seen["all"] = values("out")
 
 
 @pytest.mark.parametrize("has_row_between", [False, True])
-def test_a_later_cutoff_stands_only_if_it_chooses_the_same_rows(shared_cluster, tmp_path, has_row_between):
+@pytest.mark.parametrize("has_once", [False, True])
+def test_a_cutoff_from_the_clock_needs_once(shared_cluster, tmp_path, has_row_between, has_once):
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = f"""
-now = dt.datetime.now()
+now = {kept("dt.datetime.now()", has_once)}
 if is_first("began"):
     times = [now, now + dt.timedelta(milliseconds={has_row_between})]
     pl.DataFrame(dict(v=[1, 2], at=times)).write_parquet(HERE / "in/a.parquet", mkdir=True)
@@ -131,7 +131,7 @@ append(read("in").filter(c("at") <= now).select("v"), "out")
 point("written")
 """
     job = run(shared_cluster, tmp_path, program, "loss", "written")
-    assert bool(job.returncode) == ("brings other files or rows" in job.output) == has_row_between, job.output
+    assert bool(job.returncode) == ("brings other files or rows" in job.output) != has_once, job.output
     assert rows_in(tmp_path) == [0, 1, 2][: 3 - has_row_between]
 
 
@@ -146,8 +146,7 @@ point("written")
 
 
 def test_the_next_file_is_not_taken_for_the_last_though_their_names_are_times(shared_cluster, tmp_path):
-    steps = OFF_THE_QUARTER
-    steps += """
+    steps = """
 new = [new[-1].rename(HERE / f"in/{dt.datetime.now():%Y-%m-%dT%H:%M:%S.%f}.parquet")]
 append(dl.read_parquet(new), "out")
 """
@@ -158,7 +157,7 @@ append(dl.read_parquet(new), "out")
     "steps",
     [
         "append(read('in').unique(), 'out')",
-        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+        "write(read('in'), stage := tempfile.mkdtemp(dir=HERE)); append(read(stage), 'out')",
         "append(dl.from_polars(pl.read_parquet(new).sum()), 'out')",
         "write(dl.from_polars(pl.read_parquet([*HERE.glob('out/*.parquet'), *new])), 'out')",
         "append(dl.from_polars(pl.read_parquet(new).sum() / 1).select(c('v').cast(int)), 'out')",
@@ -180,9 +179,11 @@ def test_a_file_that_the_program_marks_itself_is_not_lost(shared_cluster, tmp_pa
     assert "brings other files or rows" in job.output and (tmp_path / "in/b.parquet").exists()
 
 
-def test_a_restart_writes_its_new_rows_to_a_table_that_it_has_not_read(shared_cluster, tmp_path):
+def test_only_a_retry_writes_new_rows_from_memory_to_a_table_that_it_has_not_read(shared_cluster, tmp_path):
     steps = "write(dl.from_polars(pl.read_parquet(new).sum()), 'out')"
     job = run_on_inbox(shared_cluster, tmp_path, steps, "written")
+    assert "Nothing was written" in job.output and rows_in(tmp_path) == [3], job.output
+    job = run(shared_cluster, tmp_path, INBOX.format(steps), "loss", "written")
     assert not job.returncode and rows_in(tmp_path) == [6], job.output
 
 
@@ -239,7 +240,7 @@ DATABASE = "import sqlite3; sqlite3.connect(HERE / 'marks.db').close()"
         ("", "", "", ""),
         ("", "(HERE / 'in/b.parquet').unlink()", "", "was left in place"),
         ("new = os.listdir(HERE / 'in')", "seen['done'] = new", "", "has now listed that file"),
-        ("", "os.system('true')", "", "in/b.parquet. It may have marked that as done"),
+        ("", "os.system('true')", "", "in/b.parquet. The program would now have started a child"),
         (DATABASE, "", "", "opened a database"),
         (
             "import socket as s",
@@ -259,28 +260,40 @@ def test_a_file_that_an_append_leaves_out_is_not_marked(
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     job = run(shared_cluster, tmp_path, GROWN.format(above, below), "loss", stop)
     assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
-    assert "leaves out files" in job.output and (tmp_path / "in/b.parquet").exists()
+    is_refused_at_the_write = above == DATABASE or "listdir" in above
+    assert ("leaves out files" in job.output) != is_refused_at_the_write and (
+        tmp_path / "in/b.parquet"
+    ).exists()
     assert rows_in(tmp_path) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("stop", ["", "marked"])
-def test_a_left_out_file_that_has_gone_is_named(shared_cluster, tmp_path, stop):
+def test_no_child_gets_to_delete_a_left_out_file_and_the_advice_works(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
-    program = GROWN.format("", "os.system(f'rm {HERE}/in/b.parquet'); point('marked')")
-    program = program.replace('is_first("began")', 'is_first("began") or not is_first("came")')
-    job = run(shared_cluster, tmp_path, program, "loss", stop)
-    assert job.returncode and "in/b.parquet. It may" in job.output and "has gone" in job.output, job.output
+    program = GROWN.format("", "os.system(f'rm {HERE}/in/*')")
+    job = run(shared_cluster, tmp_path, program, "loss", "")
+    assert job.returncode and "move the new files away" in job.output, job.output
+    (tmp_path / "in/b.parquet").rename(tmp_path / "b.parquet")
+    (tmp_path / "began").unlink()  # Or it would come again.
+    job = run(shared_cluster, tmp_path, program, "loss", "")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
 
 
 @pytest.mark.parametrize(
-    "how, gap_ms, refusal",
-    [("append", 0, ""), ("append", 1, "brings other files or rows"), ("write", 1, "lacks any rows up to")],
+    "how, gap_ms, has_once, rows",
+    [
+        ("append", 0, False, [0, 1, 2]),
+        ("append", 1, False, [0, 1]),
+        ("append", 1, True, [0, 1]),
+        ("write", 1, False, [1, 2]),
+        ("write", 1, True, [1]),
+    ],
 )
-def test_a_later_cutoff_above_an_unfinished_run(shared_cluster, tmp_path, how, gap_ms, refusal):
+def test_a_later_cutoff_above_an_unfinished_run(shared_cluster, tmp_path, how, gap_ms, has_once, rows):
+    refusal = "brings other files or rows" * (how == "append" and not has_once)
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = f"""
-now, PROGRAM = dt.datetime.now(), os.getpid()
+now, PROGRAM = {kept("dt.datetime.now()", has_once)}, os.getpid()
 if is_first("began"):
     times = [now, now + dt.timedelta(milliseconds={gap_ms})]
     pl.DataFrame(dict(v=[1, 2], at=times)).write_parquet(HERE / "in/a.parquet", mkdir=True)
@@ -290,6 +303,7 @@ dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wa
 """
     job = run(shared_cluster, tmp_path, program, "loss", "")
     assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
+    assert rows_in(tmp_path) == rows
 
 
 @pytest.mark.parametrize(
@@ -297,34 +311,40 @@ dl.train(lambda gang: is_first("lost") and (os.kill(PROGRAM, signal.SIGKILL), wa
     [
         "append(read('in'), 'out')",
         "write(read('in'), 'stage'); append(read('stage'), 'out')",
-        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+        "write(read('in'), stage := tempfile.mkdtemp(dir=HERE)); append(read(stage), 'out')",
         "append(dl.from_polars(timed), 'out')",
         "write(dl.from_polars(pl.concat([*map(pl.read_parquet, HERE.glob('out/part*')), timed])), 'out')",
     ],
 )
-def test_an_append_stands_if_its_input_is_only_fetched_or_timed_again(shared_cluster, tmp_path, steps):
-    program = f"""
+@pytest.mark.parametrize("has_once", [False, True])
+def test_an_append_stands_if_its_input_is_only_fetched_again(shared_cluster, tmp_path, steps, has_once):
+    is_refused = "timed" in steps and not has_once
+    program = f"""import tempfile
 (rows := pl.DataFrame(dict(v=[1, 2]))).write_parquet(HERE / "in/a.parquet", mkdir=True)
 timed = rows.with_columns(at=dt.datetime.now(), seconds=c("v") * dl.once("took", time.process_time))
-{steps}
+{kept(f"({steps.replace(';', ',')})", has_once)}
 point("written")
 """
     job = run(shared_cluster, tmp_path, program, "loss", "written")
-    assert not job.returncode and rows_in(tmp_path) == [1, 2], job.output
+    assert bool(job.returncode) == ("Nothing was written" in job.output) == is_refused, job.output
+    assert rows_in(tmp_path) == [1, 2]
 
 
 @pytest.mark.parametrize(
     "steps",
     [
-        "import uuid; append(read('in').filter(pl.lit(uuid.uuid4().hex) != ''), 'out')",
-        "write(read('in'), stage := f'stage {os.urandom(8).hex()}'); append(read(stage), 'out')",
+        "append(read('in').filter(pl.lit(id) != ''), 'out')",
+        "write(read('in'), stage := f'stage {id}'); append(read(stage), 'out')",
     ],
 )
-def test_a_fresh_id_does_not_make_it_another_query(shared_cluster, tmp_path, steps):
+@pytest.mark.parametrize("has_once", [False, True])
+def test_an_id_in_a_query_or_a_path_needs_once(shared_cluster, tmp_path, steps, has_once):
+    steps = f"id = {kept('os.urandom(8).hex()', has_once)}; {steps}"
     arrive(tmp_path, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     job = run(shared_cluster, tmp_path, f"{steps}; point('written')", "loss", "written")
-    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
+    assert bool(job.returncode) == ("Nothing was written" in job.output) != has_once, job.output
+    assert rows_in(tmp_path) == [0, 1, 2]
 
 
 @pytest.mark.parametrize(

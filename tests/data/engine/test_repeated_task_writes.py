@@ -238,7 +238,7 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
         ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", 1),
         ("pass", "epoch.index == 1 and append(pl.col('fare') > 0)", 1),
         ("produce(); double()", "pass", 2),
-        ("pass", "export(time.time()); double('fares', 'next')", 1),
+        ("pass", "export(epoch.index + 0.5); double('fares', 'next')", 1),
     ],
 )
 def test_a_restarted_gang_does_not_repeat_its_rewrite(shared_cluster, tmp_path, set_up, each_epoch, fare):
@@ -246,3 +246,8 @@ def test_a_restarted_gang_does_not_repeat_its_rewrite(shared_cluster, tmp_path, 
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
     shared_cluster.run(HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path)
     assert column(tmp_path / "fares", "fare") == [fare] + [99] * ("append" in each_epoch)
+
+
+def test_a_restarted_gang_does_not_replace_its_rows_from_memory_by_others(shared_cluster, tmp_path):
+    job = shared_cluster.run(HEAD + STEPS + GANG.format("pass", "export(time.time())"), tmp_path, check=False)
+    assert job.returncode and "because of its rows from memory. Nothing was written" in job.output

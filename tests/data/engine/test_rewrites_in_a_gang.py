@@ -119,8 +119,8 @@ def test_lost_appends_to_files_that_were_changed_by_hand_are_refused(shared_clus
     assert "changed by other means" in shared_cluster.run(HEAD + program, tmp_path, check=False).output
 
 
-def test_a_steps_first_write_stands_though_its_repeat_measures_other_floats(shared_cluster, tmp_path):
-    assert run(shared_cluster, tmp_path, "add(rows(at + 10.0 * has_died()))") == [0, 1, 2, 13]
+def test_a_step_whose_repeat_gives_the_same_floats_appends_once(shared_cluster, tmp_path):
+    assert run(shared_cluster, tmp_path, "add(rows(at + 0.5))") == [0.5, 1.5, 2.5, 3.5]
 
 
 @pytest.mark.parametrize(
@@ -129,15 +129,12 @@ def test_a_steps_first_write_stands_though_its_repeat_measures_other_floats(shar
         ("add(rows(at + 10 * has_died()))", [-1, 0, 1, 2]),
         ("at == 2 and scale(2 + has_died())", [-2]),
         ("at == 2 and scale(0, by)", [-2]),
-        pytest.param(
-            "at == 2 and add(rows(2.0 + has_died()).select(value.cast(int)))",
-            [-1, 2],
-            marks=pytest.mark.xfail(strict=True, reason="a step's floats are taken for its measurements"),
-        ),
+        ("at == 2 and add(rows(2.0 + has_died()).select(value.cast(int)))", [-1, 2]),
+        ("at == 2 and add(rows(at).filter(value < time.time_ns()))", [-1, 2]),
     ],
 )
 def test_a_repeated_step_that_brings_other_input_is_refused(shared_cluster, tmp_path, each_epoch, values):
-    set_up = f"{FIRST}; rows(2 + has_died()).write_parquet(by := HERE / f'by{{has_died()}}')"
+    set_up = f"import tempfile; {FIRST}; rows(2 + has_died()).write_parquet(by := tempfile.mkdtemp(dir=HERE))"
     program = HEAD + PROGRAM.format(set_up=set_up, each_epoch=each_epoch, workers=1)
     assert "brings other files or rows" in shared_cluster.run(program, tmp_path, check=False).output
     assert column(tmp_path / "table", "value") == values
@@ -145,12 +142,17 @@ def test_a_repeated_step_that_brings_other_input_is_refused(shared_cluster, tmp_
 
 @pytest.mark.parametrize(
     "each_epoch, values",
-    [("add(rows(at))", ALL), ("at == 2 and add(rows(at).filter(value < time.time_ns()))", [2])],
+    [("add(rows(at))", ALL), ("at == 2 and add(rows(at).filter(value < 18 * 10**17))", [2])],
 )
 def test_several_lost_appends_or_one_with_a_time_are_not_repeated(
     shared_cluster, tmp_path, each_epoch, values
 ):
     assert run(shared_cluster, tmp_path, each_epoch, FIRST) == [-1, *values]
+
+
+def test_a_step_may_stage_its_rows_in_a_scratch_folder(shared_cluster, tmp_path):
+    steps = "rows(at).write_parquet(stage := tempfile.mkdtemp(dir=HERE)); add(dl.read_parquet(stage))"
+    assert run(shared_cluster, tmp_path, steps, "import tempfile") == ALL
 
 
 BEGIN = "has_died() or rows(1).write_parquet(TABLE)"

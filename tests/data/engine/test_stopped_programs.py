@@ -87,8 +87,8 @@ seen["after"] = values("out")
     "publishing": (
         """
 seen["before"] = total = sum(values("out"))
-row = pl.DataFrame({"v": [total + 1]}).with_columns(at=dt.datetime.now())
-write(dl.from_polars(row.with_columns(seconds=time.process_time())), "metrics")
+row = pl.DataFrame({"v": [total + 1]}).with_columns(at=dl.once("now", dt.datetime.now))
+write(dl.from_polars(row.with_columns(seconds=dl.once("took", time.process_time))), "metrics")
 point("1a")
 append(dl.from_polars(row), "history")
 point("1b")
@@ -114,6 +114,10 @@ def run(cluster, folder, program, way, stops):
     return job
 
 
+def kept(value, has_once):
+    return f"dl.once('value', lambda: {value})" if has_once else value
+
+
 def begin(folder):
     (folder / "out").mkdir()
     pl.DataFrame({"v": [1]}).write_parquet(folder / "out/first.parquet")
@@ -130,6 +134,14 @@ def test_it_is_right_and_not_refused(shared_cluster, tmp_path, name, way, stops)
     assert not job.returncode, job.output
     assert json.loads((tmp_path / "seen").read_text()) == seen
     assert sorted(pl.read_parquet(tmp_path / "out")["v"]) == rows
+
+
+@pytest.mark.parametrize("way, stop, table", [("loss", "1a", "metrics"), ("retry", "1b", "history")])
+def test_publishing_is_refused_if_it_reads_the_clock_outside_once(shared_cluster, tmp_path, way, stop, table):
+    begin(tmp_path)
+    program = PROGRAMS["publishing"][0].replace('dl.once("now", dt.datetime.now)', "dt.datetime.now()")
+    assert "Nothing was written" in run(shared_cluster, tmp_path, program, way, stop).output
+    assert [pl.read_parquet(tmp_path / each)["v"].to_list() for each in (table, "out")] == [[2], [1]]
 
 
 def test_an_edited_retry_publishes_its_own_scores_from_memory(shared_cluster, tmp_path):

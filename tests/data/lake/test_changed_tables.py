@@ -1,5 +1,6 @@
 """Programs that commit to their own tables, or whose tables are mended or restored between tries."""
 
+import polars as pl
 import pytest
 
 from tests.data.lake.test_snapshots import HEAD
@@ -261,17 +262,18 @@ def test_a_restarted_program_does_not_append_twice(submitter, way):
 
 
 @pytest.mark.parametrize("way", OTHER_WRITERS)
-def test_a_job_fails_if_another_process_may_have_repeated_its_append(submitter, way):
+def test_a_job_stops_before_another_process_repeats_its_append(submitter, tmp_path, way):
     kind, before, call, after = OTHER_WRITERS[way]
     said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, after), kind=kind)()
-    assert "may have been made twice" in said and "total 2000" not in said
+    assert "could be made twice" in said and "total 2000" not in said
+    assert sum(pl.read_parquet(each).filter(n=2).height for each in tmp_path.rglob("*.parquet")) == 400
 
 
 def test_so_it_does_if_that_process_has_outlived_the_child_that_started_it(submitter):
     before = 'COMMAND[-1] = "import os; os.fork() and os._exit(0)" + COMMAND[-1]'
     call = 'p = subprocess.Popen(COMMAND, stdin=-1, stdout=-1); p.wait(), p.communicate(b"2")'
     said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, 'print("total", total(read()))'))()
-    assert "may have been made twice" in said
+    assert "could be made twice" in said
 
 
 @BOTH_KINDS

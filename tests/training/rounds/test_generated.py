@@ -6,6 +6,13 @@ import pytest
 
 from tests.training.rounds.generated import CALLS, SHAPES, write_job
 
+NAMED_ROUNDS = "pending", "every round"
+
+
+def may_be_refused(call, shape):
+    """A staged write replaces rows whose file has changed, which only a known other round may do."""
+    return call == "in place" or (call == "staged write" and shape not in NAMED_ROUNDS)
+
 
 @pytest.mark.parametrize("kind", CALLS)
 def test_generated_programs_are_never_wrong(cluster, tmp_path, kind):
@@ -17,6 +24,6 @@ def test_generated_programs_are_never_wrong(cluster, tmp_path, kind):
     faults = [
         (name, shape, verdict)
         for name, shape, call, verdict in verdicts
-        if verdict != "right" and not (verdict == "refused" and call == "in place")
+        if verdict != "right" and not (verdict == "refused" and may_be_refused(call, shape))
     ]
     assert faults == []

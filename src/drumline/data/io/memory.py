@@ -1,8 +1,7 @@
 """Sources that read no files: a frame in the driver, and a range of numbers."""
 
-import contextlib
 import copy
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import Any, Self
 
@@ -44,19 +43,15 @@ class FrameSource:
             self._pinned = msgspec.msgpack.encode(("frame", 1, self._frame.height, digest.digest()))
         return self._pinned
 
-    def unordered_digest(self, is_left_out: Callable[[object], bool]) -> int:
-        """Without the columns that have one value throughout, if `is_left_out` says so of that."""
-        names = [each.name for each in self._frame if _has_only(each, is_left_out)]
-        rest = self._frame.with_columns(pl.lit(0).alias(name) for name in names)
-        return sum(int(hashes.to_numpy().sum()) for hashes in FrameSource(rest, "")._row_hashes()) % 2**64
+    def unordered_digest(self) -> int:
+        return sum(int(hashes.to_numpy().sum()) for hashes in self._row_hashes()) % 2**64
 
-    def distinct_digest(self, is_fresh: Callable[[object], bool], counts_floats: bool) -> int:
-        """Of its distinct rows, without the columns of fresh values. Durations go with floats."""
-        rest = self._frame.with_columns(
-            pl.lit(0).alias(each.name) for each in self._frame if _is_measured(each, is_fresh, counts_floats)
+    def last_row(self) -> list[Any]:
+        """Its texts, numbers and times, the times as numbers."""
+        plain = (
+            e for e in self._frame.tail(1) if e.dtype.is_numeric() or e.dtype in (pl.String, pl.Datetime)
         )
-        hashes = [each.unique() for each in FrameSource(rest, "")._row_hashes()]
-        return int(pl.concat(hashes).unique().to_numpy().sum()) if hashes else 0
+        return [value for column in plain for value in column.to_physical()]
 
     def _row_hashes(self) -> Iterator[pl.Series]:
         for part in self._frame.iter_slices(1 << 22):
@@ -123,21 +118,6 @@ class RangeSource:
             for first in range(start, max(stop, start + 1), step):
                 end = min(first + step, stop)  # The numbers have no name, which would keep them in memory.
                 yield narrow(pl.int_range(first, end, eager=True).to_frame("id"), columns, predicate)
-
-
-def _is_measured(column: pl.Series, is_fresh: Callable[[object], bool], counts_floats: bool) -> bool:
-    """Rows that are added to a table come at one of its ends."""
-    if not counts_floats and (column.dtype.is_float() or column.dtype == pl.Duration):
-        return True
-    return _has_only(column.head(1), is_fresh) or _has_only(column.tail(1), is_fresh)
-
-
-def _has_only(column: pl.Series, test: Callable[[object], bool]) -> bool:
-    if column.is_empty() or not (column.dtype.is_numeric() or column.dtype in (pl.String, pl.Datetime)):
-        return False
-    with contextlib.suppress(ValueError, OverflowError, pl.exceptions.PanicException):  # A far date.
-        return test(column[0]) and column.n_unique() == 1
-    return False
 
 
 def _cast(frame: pl.DataFrame, types: dict[str, Any]) -> pl.DataFrame:

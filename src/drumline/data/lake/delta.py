@@ -50,9 +50,6 @@ class DeltaTable:
         options = _library_options(self.storage_options) if self.location.startswith(SCHEME) else None
         return library.DeltaTable(self.location, version, options)
 
-    def newest_state(self) -> str:
-        return str(self._open(None).version())
-
     def load(self, state: str) -> Snapshot:
         table = self._opened if self._opened and state == self.state else self._open(int(state))
         self._opened = None

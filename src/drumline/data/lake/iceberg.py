@@ -90,19 +90,6 @@ class IcebergTable:
         return Entry(absolute(file.file_path), file.file_size_in_bytes, values, b"", tuple(deletes), url)
 
 
-def newest_state(table: Any, storage_options: Mapping[str, Any]) -> str | None:
-    """Of what `read_iceberg` was given. A metadata file knows of no later one."""
-    from pyiceberg.table import StaticTable, Table
-
-    if isinstance(table, StaticTable):
-        return None
-    if isinstance(table, Table):
-        table = table.catalog.load_table(table.name())
-    elif os.fspath(table).endswith(".metadata.json"):
-        return None
-    return IcebergTable(table, None, storage_options).state
-
-
 def _open(library: Any, path: str, storage_options: Mapping[str, Any]) -> Any:
     properties: dict[str, str | None] = {}
     if path.startswith(SCHEME) or storage_options:

@@ -2,14 +2,12 @@
 
 import os
 from collections.abc import Mapping
-from functools import partial
 from typing import Any
 
 from drumline.data.dataset import Dataset, check_count
 from drumline.data.lake.delta import DeltaTable
-from drumline.data.lake.iceberg import IcebergTable, newest_state
+from drumline.data.lake.iceberg import IcebergTable
 from drumline.data.lake.listing import library_errors, source_of
-from drumline.data.lake.other_writers import Newest
 from drumline.data.lake.snapshot import Table
 from drumline.data.lake.states import state_for_job
 from drumline.data.logical.plan import Scan
@@ -35,7 +33,7 @@ def read_delta(
         _check_in_program(DeltaTable)
     with library_errors(path if version is None else f"{path}, version {version}"):
         table = DeltaTable(os.fspath(path), version, storage_options or {})
-    return _dataset(table, table.newest_state, is_stated=version is not None)
+    return _dataset(table, is_stated=version is not None)
 
 
 def read_iceberg(
@@ -50,8 +48,7 @@ def read_iceberg(
         _check_in_program(IcebergTable)
     with library_errors(table if isinstance(table, str | os.PathLike) else "read_iceberg"):
         opened = IcebergTable(table, snapshot_id, storage_options or {})
-    newest = partial(newest_state, table, storage_options or {})
-    return _dataset(opened, newest, is_stated=snapshot_id is not None)
+    return _dataset(opened, is_stated=snapshot_id is not None)
 
 
 def _check_in_program(kind: type[DeltaTable | IcebergTable]) -> None:
@@ -62,6 +59,6 @@ def _check_in_program(kind: type[DeltaTable | IcebergTable]) -> None:
         )
 
 
-def _dataset(table: Table, newest: Newest, is_stated: bool) -> Dataset:
-    state = table.state if is_stated else state_for_job(table, newest)
+def _dataset(table: Table, is_stated: bool) -> Dataset:
+    state = table.state if is_stated else state_for_job(table)
     return Dataset(Scan((), source_of(table, state, is_stated)))

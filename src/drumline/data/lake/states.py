@@ -12,7 +12,7 @@ from drumline.data.io.files import FileSource
 from drumline.data.io.source import Source
 from drumline.data.lake.commits import refuse_commits
 from drumline.data.lake.listing import described, listing_of, queried, source_of
-from drumline.data.lake.other_writers import Newest, check_other_writers, watch_other_writers
+from drumline.data.lake.other_writers import watch_other_writers
 from drumline.data.lake.snapshot import Table
 from drumline.data.logical.plan import Plan, sources_of
 from drumline.data.reruns.callers import quick_digest
@@ -30,6 +30,7 @@ class SnapshotNote(Struct, frozen=True, tag="snapshot 1"):
     repeat: int
     state: str
     last_end: float = 0  # Tells the job's tries apart.
+    is_watched: bool = False  # Release 0.6.0 did not note the means that the program went on to use.
 
 
 class _Readings:
@@ -41,13 +42,12 @@ class _Readings:
 _readings_of = functools.cache(_Readings)
 
 
-def state_for_job(table: Table, newest: Newest) -> str:
+def state_for_job(table: Table) -> str:
     """The newest, unless an earlier attempt came to this call. It is noted before any row is read."""
     if not is_submitted() or not (log := job_log_of(current_session())).is_kept:
         return table.state
     readings, here = _readings_of(log), current_place()
     if here.round.values and not here.round.is_named:
-        check_other_writers(table)
         return table.state  # The loop may have skipped the rounds whose states were noted.
     place = here.keys, here.calls, here.above, here.round.values, here.round.counts
     reading = quick_digest([table.id, table.location, place])
@@ -56,13 +56,12 @@ def state_for_job(table: Table, newest: Newest) -> str:
     old = readings.earlier.get((reading, repeat))
     # A retry reads anew, as it does a folder, since the table may be what the user has mended.
     state = old.state if old and (old.last_end == last_end() or _has_work_ahead(log)) else table.state
-    if state == table.state:
-        check_other_writers(table)
-    if (note := SnapshotNote(reading, repeat, state, last_end())) != old:
+    is_watched = not old or old.is_watched
+    if (note := SnapshotNote(reading, repeat, state, last_end(), is_watched)) != old:
         log.note(log.new_index(), note)
+    watch_other_writers(log, table, state, is_watched)
     if state != table.state:
         _say_kept(table, state)
-        watch_other_writers(table, state, newest)
         refuse_commits(
             table.id,
             f"the program was started again, and {table.operator} kept {described(table, state)}. The table "

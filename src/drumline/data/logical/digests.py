@@ -224,11 +224,11 @@ class _FunctionFinder(Digester):
 
 
 def set_variables_in(value: object) -> dict[str, Any]:
-    """The modules' variables that the functions in a value name, apart from start times."""
+    """The modules' variables that the functions in a value name."""
     variables, changed = data_variables()
     functions = _FunctionFinder(value).functions if variables else []
     found = (set_variables.named_by(each, variables, changed) for each in functions)
-    return set_variables.without_clock_readings(dict(sorted(ChainMap(*found).items())))
+    return dict(sorted(ChainMap(*found).items()))
 
 
 def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:

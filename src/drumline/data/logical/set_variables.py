@@ -1,15 +1,11 @@
 """The modules' variables that count towards a function's digest."""
 
-import datetime as dt
-import os
-import time
 from collections.abc import Iterator
 from itertools import chain
 from types import FunctionType
 from typing import Any
 
 from drumline.errors import PicklingError
-from drumline.linux import stat_of
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import job_release
 from drumline.runtime.ownership import is_installed_name, is_users
@@ -59,17 +55,3 @@ def _is_same(old: Any, new: Any) -> bool:
         return dumps(old, "") == dumps(new, "")
     except PicklingError:  # A connection or the like, which did not count.
         return True
-
-
-def without_clock_readings(values: dict[str, Any]) -> dict[str, Any]:
-    """A module's start time is another in each process."""
-    age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - stat_of("self").started_ticks / os.sysconf("SC_CLK_TCK")
-
-    def is_reading(value: Any) -> bool:
-        if type(value) is dt.datetime:
-            value = value.timestamp()
-        if type(value) is not float or round(value, 3) == value:
-            return False
-        return any(now - age_s <= value <= now for now in (time.time(), time.monotonic()))
-
-    return {name: None if is_reading(value) else value for name, value in values.items()}

@@ -17,7 +17,7 @@ from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns.callers import quick_digest
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import fresh, glances
+from drumline.runtime.reruns import draws, fresh, glances
 
 _MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
 _MOST_FETCHED_BYTES = 256 << 20  # So are an attempt's new files, up to this much in all.
@@ -63,8 +63,8 @@ def _forms(files: Sequence[File]) -> list[str]:
     read |= {file.path for file in files if are_few and file.size <= _MOST_BYTES}
     contents = ((each.path, each.size, _content(each, each.path in read)) for each in files)
     if are_few:
-        return [quick_digest([fresh.without(path), *rest]) for path, *rest in contents]
-    folder_of = functools.cache(fresh.without)
+        return [quick_digest([draws.without_scratch_names(path), *rest]) for path, *rest in contents]
+    folder_of = functools.cache(draws.without_scratch_names)
     places = ((*os.path.split(path), rest) for path, *rest in contents)
     return [quick_digest([(folder_of(folder), name, rest) for folder, name, rest in places])] * len(files)
 
@@ -84,18 +84,25 @@ def _fetched(files: Iterable[File]) -> list[File]:
     return [file for file in files if file.modified_ns >= began_ns and not is_part(file.path)]
 
 
-def check_not_listed(read: Iterable[File]) -> None:
-    """A program that knows of a file that its append has left out may mark it as done in any way."""
-    if not _left_out or not (folders := {os.path.dirname(file.path) for file in read}):
-        return
-    top, listed = os.path.commonpath([os.path.realpath(each) for each in folders]), glances.listed()
-    for path in sorted(_left_out):
-        if is_within(path, top) and os.path.dirname(path) in listed:
-            raise ResumeError(
-                f"write_parquet: this code is running again, and made this write before {path} came. The "
-                "program has now listed that file, and might mark it as done. Nothing was written. List "
-                "the input in dl.once, and read only those files"
-            )
+def seen_by_program(left_out: Iterable[str], read: Iterable[str]) -> str:
+    """One of the files that are `left_out` of an input, if a listing may have shown it or its new folder."""
+    known = {above for folder in set(map(os.path.dirname, read)) for above in Path(folder, "_").parents}
+    for folder, path in {os.path.dirname(each): each for each in left_out if os.path.isabs(each)}.items():
+        for above in Path(folder, "_").parents:
+            if glances.has_listed(str(above)):
+                return path
+            if above in known:
+                break
+    return ""
+
+
+def listed_error(path: str) -> ResumeError:
+    return ResumeError(
+        f"the program was started again, and its unfinished run began before {path} came. The program has "
+        "now listed that file, and might mark it as done. Nothing was written. List the input as in files = "
+        'dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To go on from the checkpoint '
+        "now, move the new files away until a retry has ended"
+    )
 
 
 def were_never_read(paths: Iterable[str]) -> bool:
@@ -117,14 +124,6 @@ def were_never_read(paths: Iterable[str]) -> bool:
 def _is_on_local_disk(fd: int) -> bool:
     status = (ctypes.c_ulong * 32)()  # A `struct statfs` begins with the kind.
     return ctypes.CDLL(None).fstatfs(fd, status) == 0 and status[0] in _LOCAL_KINDS
-
-
-def check_same_choice(name: str, kept: list[str], present: list[str]) -> None:
-    if set(kept).isdisjoint(present):
-        raise ResumeError(
-            f"write_parquet: this code is running again, and its filter's new time brings other rows to "
-            f"{name} than an unfinished run had. Nothing was written. Read the clock in dl.once"
-        )
 
 
 def keep_unread(listed: Iterable[File], paths: set[str]) -> list[str]:

@@ -1,4 +1,4 @@
-"""Sets apart the values in a call that may have been read from the clock, as in `now() - 30 days`."""
+"""Lists the times in a call beside its digest, as a job's notes store them. They are compared exactly."""
 
 import datetime as dt
 import os
@@ -15,10 +15,8 @@ from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorHandle
 
 MAX_READINGS = 256  # Any more are data.
-CLOCK_SKEW_S = 2.0  # Between the machines of two attempts.
 FRESH = -1.0  # The `seconds` of a name from a `FreshPath`.
 _DAY_S = 86_400
-_UNITS_S = _DAY_S, 3600, 60, 1
 _EPOCH = dt.datetime(1970, 1, 1)
 _EARLIEST_S, _LATEST_S = 1e9, 4e9  # The years 2001 to 2096.
 _TIME_TEXT = re.compile(
@@ -32,7 +30,7 @@ class Reading(Struct, frozen=True, array_like=True):
 
 
 class FreshPath(NamedTuple):
-    """A path with names that an attempt drew at random. They are set apart as readings are."""
+    """A path with scratch names from `tempfile`. They are set apart as readings are."""
 
     rest: str
     names: list[str]
@@ -92,24 +90,9 @@ class ClockDigester(CallDigester):
         return "<time>"
 
 
-def all_follow_clock(
-    old: list[Reading], new: list[Reading], before: Interval, now: Interval, may_be_rounded: bool
-) -> bool:
-    return all(follows_clock(*pair, before, now, may_be_rounded) for pair in zip(old, new, strict=True))
-
-
-def follows_clock(old: Reading, new: Reading, before: Interval, now: Interval, may_be_rounded: bool) -> bool:
-    """Whether a value has moved as the clock has. A sweep's fixed dates look like rounded readings."""
-    if old == new or old.seconds == new.seconds == FRESH:
-        return True
-    shift = new.seconds - old.seconds
-    start, end = before.start - CLOCK_SKEW_S, now.end + CLOCK_SKEW_S
-    unit = next((unit for unit in _UNITS_S if old.seconds % unit == new.seconds % unit == 0), None)
-    if unit is None:
-        return now.start - before.end - CLOCK_SKEW_S <= shift <= end - start
-    offsets = 0, time.localtime(end).tm_gmtoff
-    passed = max((end + offset) // unit - (start + offset) // unit for offset in offsets)
-    return may_be_rounded and 0 < shift <= passed * unit
+def are_same(old: list[Reading], new: list[Reading]) -> bool:
+    """Apart from scratch names."""
+    return [each for each in old if each.seconds != FRESH] == [each for each in new if each.seconds != FRESH]
 
 
 def _seconds_of_text(found: re.Match[str]) -> float | None:

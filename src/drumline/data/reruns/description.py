@@ -6,7 +6,7 @@ import os
 import types
 import uuid
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import polars as pl
 
@@ -17,12 +17,14 @@ from drumline.data.logical.digests import CallDigester, Digester
 from drumline.data.logical.fingerprint import calls_functions, plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import ClockDigester, FreshPath, Interval, Reading, all_follow_clock
+from drumline.data.reruns.clock_readings import ClockDigester, FreshPath, Interval, Reading
 from drumline.data.reruns.listings import FixedFiles
 from drumline.linux import machine_name
 from drumline.protocol.types import NONCE_VARIABLE
-from drumline.runtime.reruns.draws import drawn_in
+from drumline.runtime.context import in_worker
+from drumline.runtime.reruns.draws import scratch_names_in, without_scratch_names
 from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.tasks.remote import ActorHandle
 from drumline.runtime.variables.api import Variable, capture_settings, data_variables
 
 _LONGEST_PATH = 4096
@@ -44,14 +46,6 @@ class Parts(NamedTuple):
     code: str  # A digest.
     values: dict[str, str]  # A digest of each, by its name. Only messages go by these.
     texts: set[str]  # All strings and paths, which may name files.
-
-
-class _Timed(Protocol):
-    @property
-    def readings(self) -> list[Reading]: ...
-
-    @property
-    def interval(self) -> Interval: ...
 
 
 class _PartsDigester(CallDigester):
@@ -138,6 +132,18 @@ class ValueDigester(CallDigester):
         return data_variables()
 
 
+class _ExactDigester(CallDigester):
+    def form(self, value: Any) -> str:
+        if isinstance(value, ActorHandle):
+            return "reference"
+        return super().form(value.rest if isinstance(value, FreshPath) else value)
+
+
+def exact_digest(value: object) -> str:
+    """Of all but actors and scratch names, which no two attempts can share."""
+    return _ExactDigester().digest(value)
+
+
 def _unnamed(part: Any) -> Any:
     return list(part.values()) if type(part) is dict else part
 
@@ -164,11 +170,6 @@ def digest_of(value: object) -> str:
 def parts_of(value: object) -> Parts:
     (digester := _PartsDigester()).digest(value)
     return Parts(digest_of(digester.code), digester.values, digester.texts)
-
-
-def times_follow(old: _Timed, new: _Timed, may_be_rounded: bool) -> bool:
-    """Whether each time in a call has stayed the same since the earlier attempt, or moved with the clock."""
-    return all_follow_clock(old.readings, new.readings, old.interval, new.interval, may_be_rounded)
 
 
 def request_form(plan: Plan, paths_of: Callable[[FileSource], object] | None = None) -> Any:
@@ -198,11 +199,11 @@ def query_form(plan: Plan) -> Any:
 
 
 def paths_form(source: FileSource) -> list[str | FreshPath]:
-    """Rows that were staged under a fresh name are those of the whole try. A retry may stage other ones."""
+    """Rows that were staged under a scratch name are those of the whole try. A retry may stage other ones."""
     forms: list[str | FreshPath] = []
     for path in source.named_paths:
-        names = sorted(set(drawn_in(path)), key=path.index) if os.environ.get(NONCE_VARIABLE) else []
-        rest = functools.reduce(lambda text, name: text.replace(name, "\0"), names, path)
+        names = scratch_names_in(path) if os.environ.get(NONCE_VARIABLE) or in_worker() else []
+        rest = without_scratch_names(path, "\0")
         forms.append(FreshPath(f"{rest} {last_end().hex()}", names) if names else path)
     return forms
 

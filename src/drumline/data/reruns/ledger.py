@@ -8,10 +8,14 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from drumline.data.io.receipts import GangMark, Receipt, is_within
+from drumline.data.io.storage import File
+from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
+from drumline.data.reruns.harm import Harm
+from drumline.data.reruns.read_files import ReadFiles
 from drumline.data.reruns.resumed_writes import lost_steps_write
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import (
@@ -48,6 +52,8 @@ class WriteCall(NamedTuple):
     is_unopened: bool
     file_forms: dict[str, set[str]]  # Of `other_files`.
     brought: str  # In a gang, a digest of its rows from memory and of the files that the job made by hand.
+    files: list[File]  # All that it reads.
+    scratch: list[str]  # The scratch names in its folder's path, which only its own process knows.
 
 
 class Verdict(NamedTuple):
@@ -72,6 +78,8 @@ class Ledger:
 
     def begin(self, call: WriteCall) -> Verdict:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
+        if (step := call.caller.step) and step.run in self._log.trials:
+            raise ResumeError("write_parquet: a new time or id in the training function may reach these rows")
         with self._lock:
             if (tag := call.note.tag) not in self._verdicts:
                 self._verdicts[tag] = self._decide(call)
@@ -108,6 +116,10 @@ class Ledger:
         if self._log.is_kept:
             with self._lock:
                 own_marks.note_left_out(self._log, table, names, written, are_gone)
+
+    def has_writes_of(self, run: int) -> bool:
+        with self._lock:
+            return any((step := e.place.step) and step.run == run for _, e in self._history.notes.values())
 
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return {tag for tag in tags if tag in self._history.notes}
@@ -150,12 +162,14 @@ class Ledger:
         self._reads.check_not_misread(note)
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
         if found and not is_equal_write(first := found.note, note):
-            files = None if note.outside <= first.outside else first.outside
-            return Verdict(True, may_differ=True, first_files=files)
+            return Verdict(True, first_files=None if note.outside <= first.outside else first.outside)
         if found or (lost and self._is_only_for_its_result(caller, now)):
             return Verdict(True)
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
+        Harm(history, caller, note, call.files, call.overwrite, call.scratch).check(now.history)
+        foreign = [e for e in call.files if not (is_part(e.path) and tag_in(e.path) in history.notes)]
+        note = replace(note, read=ReadFiles.of(foreign))
         if note.kind != "compaction" and not caller.step and not note.completes:
             self._reads.note_read(now.inputs_ahead)
         has_lost_steps = any(each.is_ahead and is_same_run(each.note.place, place) for each in now.history)
@@ -219,11 +233,11 @@ class Ledger:
         return caller.is_rebuild and now.has_rows and all(each.lineage != caller.lineage for each in makers)
 
     def _as_copy(self, new: WriteNote, now: Situation) -> WriteNote:
-        """Another host may have its own copy of the input, which will do on the way to an unfinished run."""
+        """Equal sizes and times will do on the way to an unfinished run, unless swapped for a retry."""
         for each in now.history:
             listed, versions = each.note.inputs
-            is_alike = each.is_ahead and listed == new.inputs[0]
-            if is_alike and is_same_version(versions, new.inputs[1], self._history.is_needed(each)):
+            is_alike = each.is_ahead and listed == new.inputs[0] and now.is_needed(each)
+            if is_alike and (now.is_on_course(each) or is_same_version(versions, new.inputs[1], True)):
                 return replace(new, inputs=each.note.inputs)
         return new
 

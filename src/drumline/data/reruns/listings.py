@@ -25,6 +25,7 @@ class FixedFiles(FileSource):
         self._listing = copy.copy(self._listing)
         self._listing.named = list(paths or source.named_paths)
         self._pinned = self._listing.pin()
+        self.left_out: list[str] = []  # By `as_before`.
 
     def pin(self) -> bytes:
         return self._pinned
@@ -59,6 +60,7 @@ class FixedFiles(FileSource):
             return None
         if fixed.digest != digest:
             wanted = {marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES)}
+            fixed.left_out = [file.path for file in fixed.files() if _mark(file) not in wanted]
             fixed._pinned = encode_pins([file for file in fixed.files() if _mark(file) in wanted])
         return fixed if fixed.digest == digest else None
 

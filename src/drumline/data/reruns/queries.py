@@ -1,16 +1,14 @@
-"""An unfinished run keeps the queries that led to it: each is made again with its first files and times.
+"""An unfinished run keeps the queries that led to it: each is made again with its first files.
 
 So whatever the program fitted on them, with an encoder or by hand, comes out as it did then.
 """
 
-import dataclasses
 import filecmp
 import functools
 import os
-import pickle
 import threading
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,35 +16,34 @@ from msgspec.structs import replace
 from drumline.data.io.files import FileSource
 from drumline.data.io.source import Source
 from drumline.data.io.storage import File
-from drumline.data.logical.fingerprint import settings_of
-from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import rebuild
 from drumline.data.logical.plan import Plan, Scan, walk
-from drumline.data.reruns.clock_readings import FRESH, Interval, Reading
+from drumline.data.reruns import arrivals
+from drumline.data.reruns.clock_readings import FRESH, Interval, Reading, are_same
 from drumline.data.reruns.description import (
     Description,
     describe,
     fixed_sources,
     paths_form,
     query_form,
-    times_follow,
 )
 from drumline.data.reruns.listings import FixedFiles
-from drumline.runtime.reruns.draws import drawn_in, inherit
+from drumline.protocol.control_messages import GetRun
+from drumline.runtime.reruns.draws import inherit, without_scratch_names
 from drumline.runtime.reruns.glances import note_source
-from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, is_main_thread, job_log_of
-from drumline.runtime.serialization import dumps
+from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, JobLog, job_log_of
+from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.session import Session
 
 MOST_QUERIES = 256  # The newest are kept.
-COMPARED_BYTES = 4 << 30  # Of rows that were staged under a fresh name. The program reads them alone.
+COMPARED_BYTES = 4 << 30  # Of rows that were staged under a scratch name. The program reads them alone.
 
 
 class KeptQuery(Struct, frozen=True):
     request: str  # A digest of its plan, apart from any times.
     readings: list[Reading]
     interval: Interval
-    settings: dict[int, bytes]  # Pickled where they hold a time, by the node's position in `walk`.
+    settings: dict[int, bytes]  # Only releases up to 0.6.0 filled it.
     listings: list[tuple[str, list[str] | None]]  # For each source a digest, and its paths if they hold one.
     count: int = 1  # How often it was made.
 
@@ -57,6 +54,7 @@ class QueriesNote(Struct, frozen=True, tag="queries 1"):
     run: int  # The index of its call.
     queries: list[KeptQuery] = []
     marks: dict[str, bytes] = {}  # By the digest of a listing.
+    writes: list[str] = []  # The tags of the job's writes whose files the run reads.
 
 
 class Queries:
@@ -77,29 +75,34 @@ class Queries:
         self._log.queries_begun += 1
         for kept, earlier in self._earlier(plan, now):
             self._repeats[_key(kept)] += 1
-            if self._repeats[_key(kept)] <= kept.count:
+            if self._repeats[_key(kept)] <= kept.count and self._may_use(kept, earlier):
                 self.remember(earlier)
                 return earlier
         self.remember(fixed := with_fixed_files(plan))
         return fixed
 
     def earlier_forms(self, plan: Plan) -> list[Plan]:
-        """The plan with the files and times that each unfinished run had for it."""
-        return [earlier for _, earlier in self._earlier(plan, describe(query_form(plan)))]
+        """The plan with the files that each unfinished run had for it."""
+        found = self._earlier(plan, describe(query_form(plan)))
+        return [earlier for kept, earlier in found if self._may_use(kept, earlier)]
+
+    def _may_use(self, kept: KeptQuery, earlier: Plan) -> bool:
+        """Not if the program has seen a file that it leaves out. A retry then reads the present ones."""
+        for source in fixed_sources(walk(earlier)):
+            if path := arrivals.seen_by_program(source.left_out, (each.path for each in source.files())):
+                if kept.interval.end < last_end():
+                    return False
+                raise arrivals.listed_error(path)
+        return True
 
     def remember(self, plan: Plan) -> None:
         now, sources = describe(query_form(plan)), fixed_sources(walk(plan))
-        if not sources and not now.readings:
+        if not sources:
             return
         for source in (each for each in sources if each.storage.is_local and each.files()):
             note_source(source.files()[0].path)
         listings = [(each.digest, _timed_paths(each)) for each in sources]
         query = KeptQuery(now.digest + now.unstable, now.readings, now.interval, {}, listings)
-        if now.readings:
-            query = replace(query, settings=_timed_settings(plan))
-        # The times were read during the attempt that first made it.
-        first = (each for note in self._kept for each in note.queries if _key(each) == _key(query))
-        query = replace(query, interval=next(first, query).interval)
         with self._lock:
             self._marks |= {each.digest: each.marks() for each in sources if each.digest not in self._marks}
             before = self._made.pop(_key(query), None)
@@ -110,9 +113,16 @@ class Queries:
             digests = {digest for each in used for digest, _ in each.listings}
             self._marks = {digest: marks for digest, marks in self._marks.items() if digest in digests}
 
-    def note_for(self, run: int) -> QueriesNote:
+    def is_needed_by_a_run(self, tag: str) -> bool:
+        """Whether a run that has saved a step, and has yet to go on, reads the files of that write."""
+        log, session = self._log, self._log.session
+        readers = {note.run for note in self._kept if tag in note.writes}
+        runs = [call.run or "" for call in log.unclaimed if call.index in readers] if readers else []
+        return any(session.run(session.leader.call(GetRun(run))).saved for run in runs)
+
+    def note_for(self, run: int, writes: list[str]) -> QueriesNote:
         """The newest queries that fit. Without its marks, a listing is found again only if no file came."""
-        note, room = QueriesNote(run), MAX_CONTENT_BYTES
+        note, room = QueriesNote(run, writes=writes), MAX_CONTENT_BYTES
         with self._lock:
             for query in reversed(self._made.values()):
                 if (size := len(repr(query))) <= room:
@@ -127,18 +137,11 @@ class Queries:
     def _earlier(self, plan: Plan, now: Description) -> Iterator[tuple[KeptQuery, Plan]]:
         ahead = (note for note in self._kept if self._log.is_unclaimed(note.run))
         alike = [each for note in ahead for each in note.queries if each.request == now.digest + now.unstable]
-        if not (found := [each for each in alike if each.readings == now.readings]):
-            # After midnight, the next date of a series looks like a new reading of the last one.
-            is_alone = len(set(map(_key, alike))) == 1 and is_main_thread()
-            found = [each for each in alike if times_follow(each, now, may_be_rounded=is_alone)]
-        if len(set(map(_key, found))) == 1:
-            for kept in {repr(each.listings): each for each in found}.values():
-                if earlier := self._rebuilt(plan, kept, has_moved=kept.readings != now.readings):
-                    yield kept, earlier
+        for kept in {repr(e.listings): e for e in alike if are_same(e.readings, now.readings)}.values():
+            if earlier := self._rebuilt(plan, kept):
+                yield kept, earlier
 
-    def _rebuilt(self, plan: Plan, kept: KeptQuery, has_moved: bool) -> Plan | None:
-        if has_moved:
-            plan = with_settings(plan, list(walk(plan)), kept.settings)
+    def _rebuilt(self, plan: Plan, kept: KeptQuery) -> Plan | None:
         sources, fixed = _file_sources(plan), dict[Source, Source]()
         if len(sources) != len(kept.listings):
             return None
@@ -148,8 +151,7 @@ class Queries:
             if any(each.seconds == FRESH for each in kept.readings) and not _is_staged_again(before, source):
                 return None
             fixed[source] = before
-        plan = _with_sources(plan, fixed)
-        return plan if not has_moved or describe(query_form(plan)).readings == kept.readings else None
+        return _with_sources(plan, fixed)
 
 
 @functools.cache
@@ -169,16 +171,6 @@ def with_fixed_files(plan: Plan) -> Plan:
     return _with_sources(plan, {source: FixedFiles(source) for source in unfixed})
 
 
-def with_settings(plan: Plan, nodes: Sequence[Plan], settings: Mapping[int, bytes]) -> Plan:
-    """`settings` are pickled, by a position in `nodes`."""
-    pickled = {node: settings.get(position) for position, node in enumerate(nodes)}
-
-    def change(old: Plan, node: Plan) -> Plan:
-        return dataclasses.replace(node, **pickle.loads(kept)) if (kept := pickled[old]) else node
-
-    return rebuild(plan, change)
-
-
 def _with_sources(plan: Plan, sources: Mapping[Source, Source]) -> Plan:
     def change(old: Plan, node: Plan) -> Plan:
         return Scan((), sources[node.source]) if isinstance(node, Scan) and node.source in sources else node
@@ -191,18 +183,8 @@ def _file_sources(plan: Plan) -> list[FileSource]:
     return [source for source in sources if isinstance(source, FileSource)]
 
 
-def _timed_settings(plan: Plan) -> dict[int, bytes]:
-    found = {}
-    for position, node in enumerate(walk(plan)):
-        if not isinstance(node, Materialized | Scan):
-            described = describe(settings := settings_of(node))
-            if described.readings and described.unstable == describe(None).unstable:  # No ref outlasts us.
-                found[position] = dumps(settings, node.operator)
-    return found
-
-
 def _is_staged_again(before: FixedFiles, source: FileSource) -> bool:
-    """A fresh name says nothing of whose rows these are, so the old folder stands in only for equal bytes."""
+    """A scratch name says nothing of the rows, so the old folder stands in only for equal bytes."""
     if list(before.named_paths) == list(source.named_paths):
         return True
     old, new = before.files(), FixedFiles(source).files()
@@ -210,8 +192,7 @@ def _is_staged_again(before: FixedFiles, source: FileSource) -> bool:
         return False
 
     def folder(file: File) -> str:
-        path = os.path.dirname(file.path)
-        return functools.reduce(lambda text, name: text.replace(name, ""), list(drawn_in(path)), path)
+        return without_scratch_names(os.path.dirname(file.path))
 
     return all(
         folder(one) == folder(other) and filecmp.cmp(one.path, other.path, shallow=False)

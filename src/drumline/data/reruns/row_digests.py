@@ -25,11 +25,11 @@ def table_digest(session: Session, url: str, options: Mapping[str, Any]) -> str:
     with contextlib.suppress(InputError, PlanError):
         format = ParquetFormat(ColumnRules("insert", "ignore"))
         schema = SchemaOptions(None, None, 10, None, None, None)
-        return rows_digest(session, Scan((), FileSource(Listing(url, False, options), format, schema)))
+        return _rows_digest(session, Scan((), FileSource(Listing(url, False, options), format, schema)))
     return ""
 
 
-def rows_digest(session: Session, plan: Plan) -> str:
+def _rows_digest(session: Session, plan: Plan) -> str:
     async def work(query: Query) -> list[pl.DataFrame]:
         return await (await Results.open(query)).all()
 
@@ -40,4 +40,4 @@ def rows_digest(session: Session, plan: Plan) -> str:
 
 
 def _sum_of_hashes(rows: pl.DataFrame) -> pl.DataFrame:
-    return pl.DataFrame({"sum": [FrameSource(rows, "").unordered_digest(lambda _: False)]}, _SUMS)
+    return pl.DataFrame({"sum": [FrameSource(rows, "").unordered_digest()]}, _SUMS)

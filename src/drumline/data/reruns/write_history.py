@@ -18,6 +18,7 @@ class WriteHistory:
         self.tags: dict[str, list[str]] = defaultdict(list)  # By folder, oldest first.
         self.callers: dict[str, Caller] = {}  # By tag, who in this attempt last made it, or came to it.
         self.makers: dict[str, Caller] = {}  # Of those that this attempt has made.
+        self._by_call: dict[object, list[str]] = defaultdict(list)  # Tags, by `_call_keys`.
         self._runs = {run_digest(call.run): call.index for call in log.earlier if call.run}
         for call, note in log.notes(WriteNote):
             self._add(call.index, note)
@@ -35,6 +36,11 @@ class WriteHistory:
     def writes_to(self, folder: str, caller: Caller) -> list[Earlier]:
         """With those that never committed."""
         return [self.seen_by(caller, tag) for tag in self.tags.get(folder, ())]
+
+    def same_calls(self, note: WriteNote, caller: Caller) -> list[Earlier]:
+        """Those of its expression, to any folder, in its round or with its request."""
+        tags = dict.fromkeys(tag for key in _call_keys(note) for tag in self._by_call.get(key, ()))
+        return [self.seen_by(caller, tag) for tag in tags]
 
     def writers_ahead(self, reads: Reads, caller: Caller) -> list[Earlier]:
         writers = (self.seen_by(caller, tag) for tag in reads.tags if tag in self.notes)
@@ -89,3 +95,10 @@ class WriteHistory:
     def _add(self, index: int, note: WriteNote) -> None:
         self.notes[note.tag] = index, note
         self.tags[note.folder].append(note.tag)
+        for key in _call_keys(note):
+            self._by_call[key].append(note.tag)
+
+
+def _call_keys(note: WriteNote) -> list[object]:
+    place = note.place
+    return [(place.keys, place.step, place.lines, each) for each in (place.round, note.request)]

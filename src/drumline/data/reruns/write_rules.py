@@ -7,12 +7,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.data.io.receipts import is_within
-from drumline.data.reruns.clock_readings import Interval, Reading
-from drumline.data.reruns.description import times_follow
+from drumline.data.reruns.clock_readings import Interval, Reading, are_same
+from drumline.data.reruns.read_files import ReadFiles
 from drumline.errors import ResumeError
+from drumline.runtime.reruns import advice
 from drumline.runtime.reruns.places import Round
 
 MOST_INPUTS = 2000  # Groups of input files that are noted, so that a note has room.
+_PLAN_DIGITS = 32  # Of a note's `query`. The rest stands for its refs and actors.
 # A rewrite reads its own folder. A compaction does too, but a second one would change no row.
 Kind = Literal["plain", "rewrite", "compaction"]
 
@@ -62,19 +64,24 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     finished: bool = False
     uses: bytes = b""  # What its functions used, once it has finished.
     height: int = 0  # Of its rows from memory.
-    paths: str = ""  # A digest of those that it names, with any times in them.
     above: str = ""  # A digest of the script above it, and of all else that `submit` sent.
-    distinct: str = ""  # A digest of its distinct rows from memory, without fresh values or a step's floats.
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
-    steady_query: str = ""  # As `query`, but also apart from fresh ids and references.
     table_before: str = ""  # In a gang that builds on the folder, a digest of the rows that it found there.
     is_table_unread: bool = False  # It repeats a lost step, and nobody has read the files that it replaces.
     by_row: list[str] = []  # Digests of its `added_by_row` and of its whole plan, apart from paths.
     newest_ns: int = 0  # When the last of its files from other folders was changed.
-    chosen: list[str] = []  # Digests of the times by which it filters its new rows, and of those rows.
     completes: str = ""  # The tag of the write whose files it has left out of its input.
+    # Release 0.6.0 had no field from here on.
+    exact: str = ""  # The `exact_digest` of its plan.
+    steps: set[str] = set()  # A digest of each step of that.
+    added_steps: set[str] = set()  # Those that get no row from its own folder.
+    read: ReadFiles | None = None  # Its input that the job has not written.
+
+    @property
+    def request(self) -> tuple[object, ...]:
+        return self.query, self.rows, self.other_files, *self.readings
 
 
 class Earlier(NamedTuple):
@@ -163,9 +170,7 @@ def write_to_complete(new: WriteNote, now: Situation) -> Earlier | None:
     old = (last := now.history[-1]).note
     is_same = old.by_row[:1] == new.by_row[:1] if old.kind == "plain" else old.by_row == new.by_row
     is_here = last.is_ahead and old.folder == new.folder and _is_at_same_place(last, new, now)
-    return (
-        last if is_same and is_here and old.chosen[:1] == new.chosen[:1] and not now.is_needed(last) else None
-    )
+    return last if is_same and is_here and _has_steps_of(old, new) and not now.is_needed(last) else None
 
 
 def content_of(new: WriteNote, now: Situation) -> str:
@@ -185,12 +190,39 @@ def is_same_run(one: Place, other: Place) -> bool:
 def _same_rewrite(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:
     def is_repeat(old: WriteNote) -> bool:
         """The write that began a table comes back as an append, if the program asks whether it exists."""
-        has_begun_it = old.kind == "plain" and _has_same_new_rows(old, new)
-        return has_begun_it or _is_equal(old, new) or _has_only_moved_in_time(old, new)
+        has_begun_it = old.kind == "plain" and _has_same_new_rows(old, new) and _has_steps_of(old, new)
+        return has_begun_it or _is_equal(old, new) or _is_staged_alike(old, new, now)
 
     equal = (each for each in alike if is_repeat(each.note))
     found = next((each for each in equal if now.is_on_course(each) or now.are_functions_same(each)), None)
     return found or _standing(new, now, alike)
+
+
+def _is_staged_alike(old: WriteNote, new: WriteNote, now: Situation) -> bool:
+    """Whether only scratch names differ. A retry may have changed what a function uses."""
+    firsts = now.origins(old)
+    twins = (
+        not e.has_functions and any(_has_work_of(first, e) for first in firsts) for e in _staged(new, now)
+    )
+    return bool(_staged(new, now)) and old.place == new.place and _has_work_of(old, new) and all(twins)
+
+
+def _has_work_of(old: WriteNote, new: WriteNote) -> bool:
+    is_alike = _has_query_of(old, new) if old.kind == new.kind else _has_steps_of(old, new)
+    return is_alike and (old.rows, old.outside) == (new.rows, new.outside)
+
+
+def _staged(new: WriteNote, now: Situation) -> list[WriteNote]:
+    """The writes that its rows come from, other than through its own folder."""
+    return now.origins(replace(new, sources=[tag for tag in new.sources if tag not in now.replaced_tags]))[1:]
+
+
+def _has_begun_its_input(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
+    """Whether it staged a table's first rows, and comes back with that table as a further input."""
+    old = earlier.note
+    has_input = (old.rows, old.outside) == (new.rows, new.outside) and now.other_inputs <= old.input_forms
+    is_alike = old.place == new.place and has_input and _has_steps_of(old, new)
+    return is_alike and earlier.is_whole and old in now.origins(new) and now.are_functions_same(earlier)
 
 
 def _same_plain_write(
@@ -208,22 +240,18 @@ def _same_plain_write(
             return each
         is_input_gone = any(other.number > each.number for other in now.inputs_ahead)
         is_rest_same = now.other_inputs <= old.input_forms or now.is_on_course(each)
-        if (
-            is_input_gone
-            and is_rest_same
-            and is_same_round
-            and times_follow(old, new, False)
-            and now.has_rows
-        ):
+        if is_input_gone and is_rest_same and is_same_round and _has_query_of(old, new) and now.has_rows:
             return each
+    if found := next((each for each in ahead if _has_begun_its_input(each, new, now)), None):
+        return found
     from_memory = [each for each in ahead if each.note.rows and each.note.place.step == new.place.step]
     if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
         return None
     is_for_a_run = any(now.is_needed(each) and now.is_on_course(each) for each in from_memory)
     if not now.may_be_fed_back or (now.is_unopened and not is_for_a_run):
         return None
-    if now.is_intact and (found := _standing(new, now, alike)):
-        return found
+    if now.is_intact and any(_is_at_same_place(each, new, now) for each in alike):
+        raise _other_input(new, "its rows from memory")
     # Tasks with other functions or arguments make other writes.
     is_same_task = any(e.is_of_caller or e.note.place.round == new.place.round for e in from_memory)
     if new.is_programs or (is_same_task and not new.place.step):
@@ -269,35 +297,40 @@ def _has_same_new_rows(old: WriteNote, new: WriteNote) -> bool:
 
 
 def _is_equal(old: WriteNote, new: WriteNote) -> bool:
-    return _apart_from_times(old) == _apart_from_times(new) and old.readings == new.readings
+    return old.request == new.request and old.exact in ("", new.exact)
 
 
-def _has_only_moved_in_time(old: WriteNote, new: WriteNote) -> bool:
-    is_alike = _apart_from_times(old) == _apart_from_times(new) and old.place.round == new.place.round
-    return is_alike and times_follow(old, new, may_be_rounded=False) and _choose_alike(old, new)
+def _has_query_of(old: WriteNote, new: WriteNote) -> bool:
+    """Apart from actors and scratch names."""
+    if old.exact:
+        return old.exact == new.exact
+    return old.query[:_PLAN_DIGITS] == new.query[:_PLAN_DIGITS] and are_same(old.readings, new.readings)
 
 
-def _choose_alike(old: WriteNote, new: WriteNote) -> bool:
-    return not (old.chosen and new.chosen) or not set(old.chosen).isdisjoint(new.chosen)
-
-
-def _apart_from_times(note: WriteNote) -> tuple[str, ...]:
-    return note.query, note.rows, note.other_files
+def _has_steps_of(old: WriteNote, new: WriteNote) -> bool:
+    """Whether both do the same to the rows that they add, whichever files those are in."""
+    return new.added_steps <= old.steps <= new.steps if old.exact else set(old.readings) <= set(new.readings)
 
 
 def _standing(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:
-    """The first write at this place, though the new one differs from it."""
-    here = [each for each in alike if _is_at_same_place(each, new, now)]
-    found = next((each for each in here if not _brings_other_input(each, new, now)), None)
-    if here and not found:
-        raise ResumeError(
-            f"write_parquet: this code is running again, and has already made this write to {new.folder}. "
-            "It now brings other files or rows, which it might go on to mark as done. Nothing was written, "
-            "and the folder has the first write's rows. Choose the input and take any timings in dl.once, "
-            "or in a gang by the step. To go on now, retry with the input as it was, or submit what is "
-            "left as a new job"
-        )
+    """The first write at this place, if the same input has only been fetched or staged again."""
+    changes = [(e, _change_since(e, new, now)) for e in alike if _is_at_same_place(e, new, now)]
+    found = next((each for each, change in changes if not change), None)
+    if changes and not found:
+        raise _other_input(new, changes[0][1])
     return found
+
+
+def _other_input(new: WriteNote, change: str) -> ResumeError:
+    hint = advice.keep_values() + ", and let a gang write only what follows from its step" * bool(
+        new.place.step
+    )
+    return ResumeError(
+        f"write_parquet: this code is running again, and has already made this write to {new.folder}. It now "
+        f"brings other files or rows, because of {change}. Nothing was written, and the folder has the first "
+        f"write's rows. {hint}. To go on now, retry with the input and values as they were, or with the "
+        "finished write taken out of the script"
+    )
 
 
 def _is_at_same_place(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
@@ -307,37 +340,28 @@ def _is_at_same_place(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
     return earlier.note.place == new.place and new.place.round.is_named and now.is_on_course(earlier)
 
 
-def _brings_other_input(earlier: Earlier, new: WriteNote, now: Situation) -> bool:
-    """Nothing shows whether the program goes on to mark that input as written."""
-    if new.kind == "plain":  # Its rows may be the table's, changed once more or with the same ones added.
-        has_no_new_row = any(each.note.distinct == new.distinct for each in now.history if each.is_ahead)
-        is_as_high = new.height == earlier.note.height
-        return not (has_no_new_row and (is_as_high or not now.is_unopened))
-    if (
-        new.steady_query != earlier.note.steady_query
-        and not new.place.step
-        and earlier.note.kind == "rewrite"
-    ):
-        return True
-
-    def has_same_rows(first: WriteNote, second: WriteNote) -> bool:
-        is_alike = first.rows == second.rows or first.distinct == second.distinct
-        is_alike = not second.height or (is_alike and first.height == second.height)
-        return is_alike and (not second.chosen or (bool(first.chosen) and _choose_alike(first, second)))
-
-    firsts = now.origins(old := earlier.note)
-    is_same_query = (old.query, old.paths) == (new.query, new.paths) and times_follow(old, new, False)
-    if is_same_query and now.is_needed(
-        earlier
-    ):  # The run keeps its listings, and the caller guards the rest.
-        new = replace(new, outside=set())
-    staged = now.origins(replace(new, sources=[tag for tag in new.sources if tag not in now.replaced_tags]))
+def _change_since(earlier: Earlier, new: WriteNote, now: Situation) -> str:
+    """What may give the new write other rows, if anything."""
+    old = earlier.note
+    if not (_has_steps_of(old, new) if old.kind == "plain" else _has_query_of(old, new)):
+        return "a value or a path in its query"
+    if old.rows != new.rows:
+        return "its rows from memory"
+    firsts = now.origins(old)
     files = {form for first in firsts for form in first.outside}
-    return not all(e.outside <= files and any(has_same_rows(first, e) for first in firsts) for e in staged)
+    # An unfinished run keeps its listings, and the caller guards the rest.
+    if not (new.outside <= files or (_has_query_of(old, new) and now.is_needed(earlier))):
+        return "the files that it reads"
+    for each in _staged(new, now):
+        if not (
+            each.outside <= files and any(_has_query_of(e, each) and e.rows == each.rows for e in firsts)
+        ):
+            return "the rows that were staged for it"
+    return ""
 
 
 def is_equal_write(old: WriteNote, new: WriteNote) -> bool:
-    """Whether it is known to give the same rows, apart from fresh values."""
+    """Whether it is known to give the same rows."""
     return _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import secrets
-import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any
@@ -17,31 +16,32 @@ from drumline.data.io.written_names import tag_in
 from drumline.data.logical.fingerprint import plan_form, settings_of, source_form
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
-from drumline.data.logical.plan import ComputedColumns, Concat, Filter, Plan, Repartition, Scan, Sort, Unique
+from drumline.data.logical.plan import ComputedColumns, Concat, Plan, Repartition, Scan, Sort, Unique
 from drumline.data.old import writes as old_writes
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
 from drumline.data.reruns import arrivals, growth, write_inputs
 from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
-from drumline.data.reruns.clock_readings import FRESH, ClockDigester, FreshPath
 from drumline.data.reruns.description import (
     describe,
     digest_of,
+    exact_digest,
     frame_sources,
     have_functions,
     input_digests,
     nodes_of,
     paths_form,
 )
+from drumline.data.reruns.forewarning import warn_of_new_values
 from drumline.data.reruns.ledger import Ledger, WriteCall, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
-from drumline.data.reruns.row_digests import rows_digest, table_digest
+from drumline.data.reruns.row_digests import table_digest
 from drumline.data.reruns.write_rules import Kind, WriteNote
 from drumline.errors import Error, InputError
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import fresh
+from drumline.runtime.reruns.draws import scratch_names_in
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.opened_folders import is_unopened
 from drumline.runtime.reruns.places import current_place
@@ -79,13 +79,8 @@ def write_once(
     outside = list(chain(*others))
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(outside)
     note = replace(note, newest_ns=max((file.modified_ns for file in outside), default=0))
-    note, brought = replace(note, chosen=_chosen_by_time(session, pinned.plan, folder, note)), ""
-    if note.chosen and log.is_kept and log.unfinished:  # It may have its first times.
-        present = _chosen_by_time(session, plan, folder, note)
-        if note.kind == "rewrite":
-            arrivals.check_same_choice(name, note.chosen, present)
-        elif present != note.chosen:
-            ledger_of(log).leave_out(folder.name, ["any rows up to its filter's new time"], set(), None)
+    brought = ""
+    warn_of_new_values(log, "write_parquet", name, [plan])
     if caller.step:
         brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(outside)])[:16]}"
         if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
@@ -93,8 +88,10 @@ def write_once(
             note = replace(note, is_table_unread=is_unread)
         if folder.has_rows() and ask(session, Ledger.builds_on, caller, note.folder, reads):
             note = replace(note, table_before=table_digest(session, folder.url, options))
+    inputs, files, receipts = inputs_of(others), list(chain(*sources)), folder.receipts
+    scratch = scratch_names_in(note.folder)
     call = WriteCall(
-        caller, note, reads, inputs_of(others), folder.receipts, whole, overwrite, unopened, forms, brought
+        caller, note, reads, inputs, receipts, whole, overwrite, unopened, forms, brought, files, scratch
     )
     first = ask(session, Ledger.to_complete, call) if note.by_row and note.kind == "rewrite" else None
     if first and (written := arrivals.before_growth(list(outside), first.outside, first.newest_ns)):
@@ -107,8 +104,6 @@ def write_once(
     elif verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
-        if note.kind == "rewrite":
-            arrivals.check_not_listed(outside)
         return None
     lost_tags = [*verdict.lost_tags, *old_writes.tags_of(log)]
     own_tags = publish.OwnTags(lost_tags, verdict.own_tags, verdict.mark)
@@ -147,6 +142,8 @@ def _leave_out(
 
     written = {file.path for file in read}
     unread = arrivals.keep_unread(listed, written)
+    if seen := arrivals.seen_by_program(unread, written):
+        raise arrivals.listed_error(seen)
     remote = {path for path in unread if not path.startswith("/")}
     test = are_gone if remote and not in_worker() else None
     ask(session, Ledger.leave_out, folder.name, unread, written, test)
@@ -172,16 +169,14 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     kind: Kind = "plain"
     changes = [n for n in nodes if not isinstance(n, Scan | Repartition | Sort | Unique | Materialized)]
     if reads_folder:
-        kind = "rewrite" if changes else "compaction"
+        has_other_input = not all(folder.replaces(file.path) for file in _files_of(pinned))
+        kind = "rewrite" if changes or has_other_input else "compaction"
     origins = [node.result.query.pinned.plan for node in nodes if isinstance(node, Materialized)]
     request = [[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by]
     described = describe(request)
     frames = frame_sources(plan)
-    rows = digest_of([(each.schema, each.unordered_digest(_is_fresh)) for each in frames]) if frames else ""
-    are_few = (height := sum(each.height for each in frames)) <= _MOST_MEASURED_ROWS
-    counts_floats = not caller.step  # A repeated step has the same batch, and measures it anew.
-    distinct = (each.distinct_digest(_is_fresh, counts_floats) for each in frames)
-    paths = [path for source, _ in listings_of(pinned) for path in paths_form(source)]
+    rows = digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else ""
+    steps, added_steps = _steps_of(pinned, folder)
     added = None if caller.step else growth.added_by_row(pinned, folder)
     return WriteNote(
         folder.real_url,
@@ -198,45 +193,27 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         has_functions=have_functions([plan, *origins] if kind == "rewrite" else [plan]),
         replaces_rows=folder.has_rows(),
         is_programs=not caller.lineage,
-        height=height,
-        distinct=digest_of(list(distinct)) if are_few else rows,
-        paths=digest_of([each.rest if isinstance(each, FreshPath) else each for each in paths]),
+        height=sum(each.height for each in frames),
         above=current_place().above,
         keeps_rows=reads_folder and all(isinstance(each, Concat | ComputedColumns) for each in changes),
-        steady_query=_SteadyDigester().digest(request) if kind == "rewrite" else "",
-        by_row=[_SteadyDigester().digest(plan_form(e, _without_paths)) for e in (added, plan)]
-        if added
-        else [],
+        exact=exact_digest(request),
+        by_row=[exact_digest(plan_form(each, _without_paths)) for each in (added, plan)] if added else [],
+        steps=steps,
+        added_steps=added_steps,
     )
 
 
-def _chosen_by_time(session: Session, plan: Plan, folder: Folder, note: WriteNote) -> list[str]:
-    """A program may keep a filter's time as its mark. Only an append's rows are worth another pass."""
-
-    def times_in(node: Plan) -> list[str]:
-        return [each.text for each in describe(_settings(node)).readings if each.seconds != FRESH]
-
-    timed = (
-        each for each in nodes_of([plan]) if note.readings and isinstance(each, Filter) and times_in(each)
-    )
-    filters = [e for e in timed if not any(folder.replaces(file.path) for file in _files_of(pin(e)))]
-    if not filters:
-        return []
-    found = [digest_of(list(map(times_in, filters)))]
-    if note.kind == "rewrite" and not have_functions(filters):
-        rows = [rows_digest(session, each) for each in filters]
-        found += [digest_of(rows)] * all(rows)
-    return found
-
-
-class _SteadyDigester(ClockDigester):
-    def form(self, value: Any) -> str:
-        is_text = type(value) in (str, uuid.UUID)
-        return super().form(fresh.without(str(value)) if is_text else value)
-
-
-def _is_fresh(value: object) -> bool:
-    return bool(fresh.parts_of(value))
+def _steps_of(pinned: Pinned, folder: Folder) -> tuple[set[str], set[str]]:
+    """Digests of all the plan's steps, and of those that get no row from the folder."""
+    own = {source for source, files in listings_of(pinned) if any(folder.replaces(e.path) for e in files)}
+    digests, on_table = dict[Plan, str](), set[Plan]()
+    for node in nodes_of([pinned.plan]):
+        inputs = [node.result.query.pinned.plan] if isinstance(node, Materialized) else node.inputs
+        if (isinstance(node, Scan) and node.source in own) or not on_table.isdisjoint(inputs):
+            on_table.add(node)
+        if not isinstance(node, Scan | Concat | Materialized | Sort | Repartition):
+            digests[node] = exact_digest([node.operator, _settings(node)])[:16]
+    return set(digests.values()), {digest for node, digest in digests.items() if node not in on_table}
 
 
 def _settings(node: Plan) -> object:

@@ -15,12 +15,14 @@ _EIGHT_LETTERS = re.compile(r"(?=([\w-]{8}))")
 
 _hex_starts: set[str] = set()  # Programs often keep only the first eight digits.
 _words: dict[str, str] = {}  # From `tempfile` and `token_urlsafe`, by their first eight letters.
+_scratch: set[str] = set()  # Those from `tempfile`.
+kept: set[str] = set()  # The names and times in the results of `once`, which every attempt has.
 
 
 def record_draws() -> None:
     """It wraps what `uuid4`, `secrets` and `mkdtemp` call, since their code is part of calls' digests."""
-    names = tempfile._RandomNameSequence  # type: ignore[attr-defined]
-    draw_bytes, draw_name = os.urandom, names.__next__
+    record_scratch_names()
+    draw_bytes = os.urandom
 
     @functools.wraps(draw_bytes, assigned=["__name__", "__qualname__", "__doc__"])
     def urandom(size: int, /) -> bytes:
@@ -30,20 +32,37 @@ def record_draws() -> None:
             _add_word(base64.urlsafe_b64encode(drawn).rstrip(b"=").decode())
         return drawn
 
-    def next_name(sequence: object) -> str:
-        name: str = draw_name(sequence)
-        _add_word(name)
-        return name
-
     urandom.__module__ = "os"  # So that it is pickled by its name.
-    os.urandom, names.__next__ = urandom, next_name
+    os.urandom = urandom
     vars(random)["_urandom"] = urandom
 
 
+def record_scratch_names() -> None:
+    names = tempfile._RandomNameSequence  # type: ignore[attr-defined]
+    draw_name = names.__next__
+
+    def next_name(sequence: object) -> str:
+        name: str = draw_name(sequence)
+        inherit([name])
+        return name
+
+    names.__next__ = next_name
+
+
 def inherit(names: Iterable[str]) -> None:
-    """Count an earlier attempt's names as drawn."""
+    """Count these as scratch names of this attempt."""
     for name in names:
-        _hex_starts.add(name[:8]) if _HEX.fullmatch(name) else _add_word(name)
+        _add_word(name)
+        _scratch.update([name] * (name[:8] in _words))
+
+
+def scratch_names_in(text: str) -> list[str]:
+    """In their order."""
+    return sorted(_scratch.intersection(drawn_in(text)) - kept, key=text.index)
+
+
+def without_scratch_names(text: str, mark: str = "") -> str:
+    return functools.reduce(lambda rest, name: rest.replace(name, mark), scratch_names_in(text), text)
 
 
 def drawn_in(text: str) -> Iterator[str]:

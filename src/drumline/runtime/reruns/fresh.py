@@ -1,4 +1,7 @@
-"""What is new in every attempt of a program: the ids that it draws, and its readings of the clock."""
+"""What is new in every attempt of a program: the ids that it draws, and its readings of the clock.
+
+These patterns never make two sets of rows equal. They find labels in training functions, and serve messages.
+"""
 
 import datetime as dt
 import functools
@@ -8,11 +11,13 @@ import socket
 import time
 import uuid
 from collections.abc import Iterator
+from pathlib import PurePath
 
 from drumline.linux import stat_of
-from drumline.runtime.reruns.draws import drawn_in
+from drumline.runtime.reruns.draws import drawn_in, kept
 
 _DAY_S = 86_400
+_LONGEST_TEXT = 4096
 _TIME = re.compile(
     r"(?=(?P<all>(?P<hours>[01]\d|2[0-3])(?P<gap>\D)?(?P<minutes>[0-5]\d)"
     r"(?:(?(gap)\D)(?P<seconds>[0-5]\d)(?:[.,_]?\d{3,9})?)?)(?!\d))"
@@ -29,13 +34,27 @@ def began_at() -> float:
     return time.time() - _age_s()
 
 
-def parts_of(value: object) -> list[str]:
+def parts_of(value: object, may_be_round: bool = False) -> list[str]:
     """The fresh parts of a text, in their order, or the text of a number or time that is fresh."""
-    if isinstance(value, str | uuid.UUID):
+    if isinstance(value, str | uuid.UUID | PurePath):
         text = str(value)
-        found = {*drawn_in(text), *_times_in(text), *[text] * (text == socket.gethostname())}
+        found = {*drawn_in(text), *_times_in(text, may_be_round), *[text] * (text == socket.gethostname())}
         return sorted(found, key=text.index)
     return [str(value)] if _is_reading(value) else []
+
+
+def is_new(value: object) -> bool:
+    """Whether the next attempt will have another."""
+    return not (type(value) is str and len(value) > _LONGEST_TEXT) and not kept.issuperset(parts_of(value))
+
+
+def keep(value: object, depth: int = 3) -> None:
+    """Every attempt has this value."""
+    if is_new(value):
+        kept.update(parts_of(value))
+    elif depth and isinstance(value, list | tuple | dict):
+        for each in value.items() if isinstance(value, dict) else value:
+            keep(each, depth - 1)
 
 
 def without(text: str) -> str:
@@ -53,7 +72,7 @@ def _started_s(pid: int) -> float:
 
 def _is_reading(value: object) -> bool:
     now, age_s = time.time(), _age_s() + 1
-    if type(value) is dt.datetime and value.year > 1970:
+    if type(value) is dt.datetime and 1970 < value.year < dt.MAXYEAR:
         readings = value.timestamp(), value.replace(tzinfo=value.tzinfo or dt.UTC).timestamp()
         return any(now - age_s <= each <= now for each in readings)
     if not isinstance(value, int | float):
@@ -61,16 +80,16 @@ def _is_reading(value: object) -> bool:
     if any(now - age_s <= value / scale <= now for scale in (1, 10**3, 10**6, 10**9) if abs(value) < 1e20):
         return True
     if isinstance(value, int):
-        return value == os.getpid() or 0 <= time.monotonic_ns() - value <= age_s * 1e9
+        return 0 <= time.monotonic_ns() - value <= age_s * 1e9
     return round(value, 3) != value and 0 <= time.monotonic() - value <= age_s
 
 
-def _times_in(text: str) -> Iterator[str]:
-    """A full quarter of an hour is left out, since it may as well name a round."""
+def _times_in(text: str, may_be_round: bool) -> Iterator[str]:
+    """A full quarter of an hour counts only if `may_be_round`, since a loop may go over those."""
     now, age_s = time.time(), _age_s()
     for found in _TIME.finditer(text):
         hours, minutes, seconds = (int(found[part] or 0) for part in ("hours", "minutes", "seconds"))
-        for offset in _offsets(int(now - age_s), int(now)) if minutes % 15 or seconds else ():
+        for offset in _offsets(int(now - age_s), int(now)) if may_be_round or minutes % 15 or seconds else ():
             ago = (now + offset - hours * 3600 - minutes * 60 - seconds) % _DAY_S
             if ago <= age_s + (1 if found["seconds"] else 60):
                 yield from _reading(found, time.gmtime(round(now + offset - ago)))

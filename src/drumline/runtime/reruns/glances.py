@@ -60,7 +60,7 @@ def watch_program() -> None:
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
         is_listing = event in ("os.listdir", "os.scandir")
         if is_listing and (path := users_path(arguments[0] or ".", sys._getframe().f_back)):
-            _add(_listed, path)
+            _listed.add(os.path.realpath(path))
 
     sys.addaudithook(on_event)
 
@@ -75,9 +75,9 @@ def sources() -> list[str]:
     return sorted(_queried.copy())[:_MOST_SOURCES]
 
 
-def listed() -> set[str]:
-    """The folders that the program itself has listed, without links."""
-    return {os.path.realpath(each) for each in _listed.copy()}
+def has_listed(folder: str) -> bool:
+    """Whether the program itself has, by whichever link."""
+    return os.path.realpath(folder) in _listed
 
 
 def _add(paths: set[str], path: str) -> None:

@@ -47,6 +47,7 @@ class JobLog:
         self.nonce = os.environ.get(NONCE_VARIABLE, "") if self.is_kept else secrets.token_hex(16)
         self.queries_begun = 0  # By this attempt, those of `train` included.
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
+        self.trials: set[int] = set()  # Digests of the runs that only try a label, and may write no rows.
         self.own_runs: dict[str, str] = {}  # By name, the last finished run that this attempt has come to.
         self.last_write: dict[str, int] = {}  # By folder, the index of the last that this attempt came to.
         self._written: set[str] = set()  # The folders that this attempt or its workers have written.

@@ -12,8 +12,10 @@ from drumline.errors import Error, PicklingError, ResumeError
 from drumline.protocol.backup_messages import BeginOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
+from drumline.runtime.reruns import fresh, generators
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
 from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.places import current_place
 from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.serialization import unpack
 from drumline.runtime.tasks.notes import current_keys
@@ -25,12 +27,15 @@ MAX_KEY_CHARACTERS = 1000
 
 _results: dict[str, bytes] = {}  # Those that this attempt has come to.
 _locks: dict[str, threading.RLock] = {}
+_newest_skipped = -1  # The index of its note.
 
 
 class OnceNote(Struct, frozen=True, tag="once 1"):
     key: str
     result: bytes
     files: dict[str, str] = {}  # A digest of each file of the job's runs that it changed.
+    moves: dict[str, generators.Move] = {}  # Of the global generators.
+    above: str = ""  # As in its place.
 
 
 def once(key: str, fn: Callable[[], T]) -> T:
@@ -50,22 +55,41 @@ def once(key: str, fn: Callable[[], T]) -> T:
     with _locks.setdefault(key, threading.RLock()):
         if key not in _results:
             if log and key in recorded_results(log):
-                note = _notes_by_key(log)[key]
+                index, note = _notes_by_key(log)[key]
                 names_of(log).pass_over(key)
                 shelf_of(log).put_back(note.files)
                 _pass_over_calls(log, key)
+                _move_generators(index, note)
                 _results[key] = note.result
+            elif log and log.is_kept:
+                _results[key] = _record(log, key, fn)
             else:
-                if log and log.is_kept:
-                    _begin(log)
-                    log.confirm_complete()
-                began_at = time.time()
-                result = _pickled(key, _call_under(key, fn))
-                if log and log.is_kept:
-                    log.note(log.new_index(), OnceNote(key, result, shelf_of(log).changed_since(began_at)))
-                _results[key] = result
+                _results[key] = _pickled(key, _call_under(key, fn))
     copy: T = unpack(memoryview(bytearray(_results[key])))  # Its arrays are then writable.
     return copy
+
+
+def present_results() -> list[object]:
+    return [unpack(memoryview(each)) for each in list(_results.values())]
+
+
+def _record(log: JobLog, key: str, fn: Callable[[], object]) -> bytes:
+    _begin(log)
+    log.confirm_complete()
+    began_at, states = time.time(), generators.states()
+    result = _pickled(key, value := _call_under(key, fn))
+    files, moves = shelf_of(log).changed_since(began_at), generators.moves_since(states)
+    log.note(log.new_index(), OnceNote(key, result, files, moves, current_place().above))
+    fresh.keep(value)
+    return result
+
+
+def _move_generators(index: int, note: OnceNote) -> None:
+    """Never back, since threads may come to their keys in another order."""
+    global _newest_skipped
+    if index > _newest_skipped:
+        _newest_skipped = index
+        generators.repeat(note.moves, is_edited=note.above != current_place().above)
 
 
 @functools.cache
@@ -83,12 +107,12 @@ def _begin(log: JobLog) -> None:
 
 @functools.cache
 def recorded_results(log: JobLog) -> dict[str, bytes]:
-    return {key: note.result for key, note in _notes_by_key(log).items()}
+    return {key: note.result for key, (_, note) in _notes_by_key(log).items()}
 
 
 @functools.cache
-def _notes_by_key(log: JobLog) -> dict[str, OnceNote]:
-    return {note.key: note for _, note in log.notes(OnceNote)}
+def _notes_by_key(log: JobLog) -> dict[str, tuple[int, OnceNote]]:
+    return {note.key: (call.index, note) for call, note in log.notes(OnceNote)}
 
 
 @functools.cache

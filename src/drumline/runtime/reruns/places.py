@@ -239,9 +239,7 @@ def _value_of(name: str, frame: FrameType) -> Any:
 
 
 def _values_of(names: list[str], frame: FrameType) -> list[Any]:
-    """No loop goes over its own process id, but in a container a counter soon passes it."""
-    values = (_value_of(name, frame) for name in names)
-    plain = (str(each) if type(each) is int and each == os.getpid() else _plain(each) for each in values)
+    plain = (_plain(_value_of(name, frame)) for name in names)
     return [each for each in plain if each is not None]
 
 
@@ -255,4 +253,4 @@ def _plain(value: Any, depth: int = 3) -> Any:
     if not isinstance(value, _PLAIN):
         return None
     text = str(value).replace(os.path.dirname(script()) or "\0", "")
-    return None if fresh.parts_of(text if isinstance(value, str | os.PathLike) else value) else text
+    return None if fresh.is_new(text if isinstance(value, str | os.PathLike) else value) else text

@@ -49,6 +49,17 @@ class Shelf:
                 with contextlib.suppress(FileNotFoundError):
                     os.unlink(copy)
 
+    @contextlib.contextmanager
+    def restoring(self, names: Iterable[str]) -> Iterator[None]:
+        """Those of the files that are there get their present contents back at the end."""
+        with self.copying(name for name in names if os.path.isfile(files.path_of(name))) as copies:
+            try:
+                yield
+            finally:
+                for name, copy in copies.items():
+                    if files.digest(name) != files.digest(copy):
+                        shutil.move(copy, os.path.realpath(files.path_of(name)))
+
     def put_back(self, digests: Mapping[str, str]) -> None:
         """The program has come to the step that left these contents. An unfinished run has no digests."""
         for name, digest in digests.items():

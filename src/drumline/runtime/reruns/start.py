@@ -1,9 +1,7 @@
 """Runs a submitted program as `python script.py` does, with the same global generators in every attempt."""
 
 import builtins
-import hmac
 import os
-import random
 import sys
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
@@ -11,30 +9,14 @@ from types import ModuleType
 
 from drumline.errors import ResumeError
 from drumline.linux import name_process
-from drumline.protocol.types import FIRST_ID_VARIABLE, NONCE_VARIABLE
 from drumline.runtime.context import become_program, is_submitted
-from drumline.runtime.on_import import on_import
 from drumline.runtime.reruns.draws import record_draws
+from drumline.runtime.reruns.generators import seed_all
 from drumline.runtime.reruns.glances import watch_program
 from drumline.runtime.reruns.opened_folders import watch_written_folders
 from drumline.runtime.reruns.own_marks import watch_marks
 from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
 from drumline.runtime.reruns.tries import note_last_end
-
-
-def seed_generators() -> None:
-    """Another job gets another seed, and so does the same job number in another cluster."""
-    # Release 0.4.0 seeded its jobs, which have no nonce, from the token.
-    key = (os.environ.get(NONCE_VARIABLE) or os.environ["DRUMLINE_TOKEN"]).encode()
-    job = os.environ.get(FIRST_ID_VARIABLE) or os.environ["DRUMLINE_JOB"]
-
-    def seed_of(library: str) -> int:
-        return int.from_bytes(hmac.digest(key, f"{job}/seed of {library}".encode(), "sha256")[:4])
-
-    random.seed(seed_of("random"))
-    on_import("numpy.random", lambda module: module.seed(seed_of("numpy")))
-    on_import("polars", lambda module: module.set_random_seed(seed_of("polars")))
-    on_import("torch", lambda module: module.manual_seed(seed_of("torch")))
 
 
 def run_as_main(script: str) -> None:
@@ -58,7 +40,7 @@ if __name__ == "__main__":
     become_program()
     digest_included_files(Path(sys.argv[0]))
     watch_written_folders()
-    seed_generators()
+    seed_all()
     record_draws()
     note_last_end()
     watch_program()

@@ -1,7 +1,6 @@
 """The runs that releases before 0.6.0 began for this job. They stored only digests of their calls."""
 
 from collections.abc import Iterator
-from dataclasses import replace
 
 from msgspec import Struct, structs
 
@@ -10,11 +9,8 @@ from drumline.data.reruns.description import (
     Description,
     describe,
     is_same_version,
-    nodes_of,
     request_form,
-    times_follow,
 )
-from drumline.data.reruns.queries import with_settings
 from drumline.protocol.call_messages import LoggedCall
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.retries import last_end
@@ -57,15 +53,9 @@ class OldNote(Struct, frozen=True, tag="train 1"):
     def compare(self, call: Call, is_open: bool) -> tuple[Form, Difference] | None:
         """The controller compares an unfinished run's data too, and repeated steps check its values."""
         if not self.data:
-            spec = call.present.spec
-            nodes = nodes_of(spec.plans.values())
-            plans = {
-                name: with_settings(plan, nodes, self.kept.settings) for name, plan in spec.plans.items()
-            }
-            is_alike = is_open and self.digest in ("", _described(call, call.present).digest)
-            return (
-                (replace(call.present, spec=replace(spec, plans=plans)), Difference.ID) if is_alike else None
-            )
+            now = _described(call, call.present)
+            is_alike = not self.digest or (self.digest, self.readings) == (now.digest, now.readings)
+            return (call.present, Difference.HELD) if is_open and is_alike else None
         for form in call.forms if self.code == call.parts.code else ():
             has_start = getattr(form.spec.initial, "run", "") in (self.start, "")
             if (
@@ -73,11 +63,8 @@ class OldNote(Struct, frozen=True, tag="train 1"):
                 and has_start
                 and is_same_version(self.versions, form.versions, is_open)
             ):
-                if ((now := _described(call, form)).digest, now.unstable) != (self.digest, self.unstable):
-                    return form, Difference.TIMING
-                if now.readings == self.readings:
-                    return form, Difference.NONE
-                return form, Difference.MOVED if times_follow(self, now, is_open) else Difference.OTHER
+                is_equal = _described(call, form)[:3] == (self.digest, self.readings, self.unstable)
+                return form, Difference.NONE if is_equal else Difference.HELD
         return None
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import math
 import os
 import pickle
 import shutil
@@ -14,22 +15,27 @@ from pathlib import Path
 from msgspec import structs
 
 from drumline.data.reruns.answers import check_read
-from drumline.data.reruns.description import have_functions
+from drumline.data.reruns.callers import reads_of
+from drumline.data.reruns.description import fixed_sources, have_functions, is_same_version, nodes_of
+from drumline.data.reruns.forewarning import warn_of_new_values
 from drumline.data.reruns.kept_work import drop_passed_work
+from drumline.data.reruns.ledger import ledger_of
 from drumline.data.reruns.queries import QueriesNote, queries_of
+from drumline.data.reruns.write_rules import MOST_INPUTS
 from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import RUN_ID, LoggedCall
 from drumline.protocol.control_messages import FailRun, GetRun
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import files, sealing
+from drumline.runtime.reruns import advice, files, sealing
 from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
-from drumline.runtime.reruns.job_log import JobLog, is_main_thread, job_log_of
+from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.uses import Watch, watching
 from drumline.runtime.session import Session
+from drumline.runtime.tasks.notes import run_digest
 from drumline.runtime.variables.api import capture, dumps_function, using
 from drumline.training.driver.coordinator import Coordinator, FinishedRun, OtherRunError
 from drumline.training.driver.inputs import Inputs
@@ -83,6 +89,8 @@ class _Call:
     def __init__(self, log: JobLog, fn: Callable[..., object], spec: TrainSpec) -> None:
         self._log, self._session, self._names = log, log.session, names_of(log)
         self._call, self._runs = Call(log, fn, spec), stored_runs_of(log)
+        self._tried_at = math.inf  # When first steps last ran again, which may have left files.
+        warn_of_new_values(log, "train", spec.name, spec.plans.values())
         with self._names.lock:
             self._here = here = self._names.entry_for(spec.name)
             here.state, here.rows = "open", f"{self._call.parts.code} {self._call.present.exact}"
@@ -106,21 +114,31 @@ class _Call:
 
     def _take(self, match: Match) -> FinishedRun:
         stored, entry = match.stored, self._matcher.entry_of(match.stored) or self._here
+        if self._has_written_a_label(match, stored.call.run or ""):
+            raise OtherRunError
         if stored.is_open:
             finished = self._go_on(match, entry)
         else:
+            if match.difference:
+                self._session.run(self._check_first_steps(stored, match.form.spec, None))
             self._come_to(stored, entry)
             with self._ending(stored, entry):
                 call = TrainCall(stored.call.index, ended_run=stored.call.run)
                 finished = self._session.run(coordinate(self._session, call, match.form.spec))
             if not stored.note.ended_at:  # The attempt that saw its end was lost before it had noted that.
                 self._note_end(stored, Watch(self._log, stored.uses))
-        if self._has_left_its_files(match, finished.artifact.owner):
+        if self._has_written_a_label(match, finished.artifact.owner):
+            self._matcher.note_difference(match)
+        elif self._has_left_its_files(match, finished.artifact.owner):
             return finished
         self._runs.present.remove(stored)
         with self._names.lock:
             self._matcher.line.give_up(entry)
         return self._begin(entry, stored)
+
+    def _has_written_a_label(self, match: Match, run: str) -> bool:
+        """Any value of a function that calls `write_parquet` may reach those rows."""
+        return match.difference is Difference.FRESH and ledger_of(self._log).has_writes_of(run_digest(run))
 
     def _come_to(self, stored: Stored, entry: Entry) -> None:
         with self._names.lock:
@@ -155,17 +173,24 @@ class _Call:
                 spec = replace(spec, member=structs.replace(spec.member, function=pickled))
 
             async def confirm(inputs: Inputs) -> None:
-                if match.difference is Difference.TIMING:
+                if match.difference:
                     with using(present_variables):
                         await self._check_first_steps(stored, present, inputs)
                 await asyncio.to_thread(self._come_to, stored, entry)
 
-            return self._train(stored, entry, spec, confirm, self._leftovers_in(entry, stored))
+            rows = stored.note.rows if isinstance(stored.note, CallNote) else stored.note
+            is_copy = not is_same_version(rows.versions, match.form.versions, False)
+            return self._train(stored, entry, spec, confirm, self._leftovers_in(entry, stored), is_copy)
 
-    async def _check_first_steps(self, stored: Stored, spec: TrainSpec, inputs: Inputs) -> None:
-        """A small float may be a timing, or a rate that the program goes on to use with the model."""
+    async def _check_first_steps(self, stored: Stored, spec: TrainSpec, inputs: Inputs | None) -> None:
+        """A new time or id may be a label, or a seed that the program goes on to use with the model."""
         first = {note.run: note for _, note in self._log.notes(FirstStepsNote)}.get(stored.call.index)
-        verdict = await repeat_first_steps(self._session, spec, first, inputs)
+        self._tried_at, stack = time.time() - files.TICK_S, contextlib.ExitStack()
+        await asyncio.to_thread(stack.enter_context, shelf_of(self._log).restoring(stored.uses.outputs))
+        try:
+            verdict = await repeat_first_steps(self._session, spec, first, inputs)
+        finally:
+            await asyncio.to_thread(stack.close)
         is_old = not isinstance(stored.note, CallNote)
         if isinstance(verdict, Differs) or not (is_old or isinstance(verdict, Same)):
             raise OtherRunError
@@ -185,7 +210,8 @@ class _Call:
         if not (has_new_id or changed or any(new != name for name, new in names.items())):
             return True
         for name, new in names.items():
-            if new != name and files.digest(new) == files.MISSING != files.digest(name):
+            is_free = not 0 < files.changed_at(new) < self._tried_at
+            if new != name and is_free and files.digest(name) != files.MISSING:
                 os.makedirs(os.path.dirname(files.path_of(new)), exist_ok=True)
                 shutil.copy2(files.path_of(name), files.path_of(new))
         stamps = {new: stamp_of(files.path_of(new)) for new in names.values()}
@@ -251,12 +277,8 @@ class _Call:
         log, matcher, call = self._log, self._matcher, self._call
         if call.present.spec.resume:
             self._end_runs_to_resume()
-        elif self._would_pass(matcher.passed):
-            raise ResumeError(
-                f"the program was started again, and cannot go on with run {call.name!r}: {matcher.reason}. "
-                'The checkpoint is kept. Keep the value for the job, as in dl.once("key", make_value), or '
-                "pass resume=True to go on with the new one"
-            )
+        elif passed := next(filter(self._is_saved, matcher.unfinished()), None):
+            raise self._refusal_to_pass(passed)
         matcher.check_inputs()
         check_read(log.session, call.present.spec.plans.values())
         with self._names.lock:
@@ -271,11 +293,19 @@ class _Call:
             error = "GangFailedError: its program was started again, and resumed it with another call"
             session.run(session.leader.call(FailRun(session.caller, each.call.run or "", error, True)))
 
-    def _would_pass(self, stored: Stored | None) -> bool:
-        """After a run that had to be trained again, other values are to be expected."""
-        if not (stored and self._call.name and is_main_thread()) or self._log.has_begun_run:
-            return False
+    def _is_saved(self, stored: Stored) -> bool:
         return self._session.run(self._session.leader.call(GetRun(stored.call.run or ""))).saved is not None
+
+    def _refusal_to_pass(self, stored: Stored) -> ResumeError:
+        name, matcher = stored.call.name, self._matcher
+        other = "its name is" if name != self._call.name else "its data or options are"
+        return ResumeError(
+            f"the program was started again, and cannot go on with run {name or stored.call.run!r}: "
+            f"{matcher.reason or f'{other} not the same'}. The checkpoint is kept. "
+            f"{advice.keep_values(*matcher.changed)}. To go on from the checkpoint now, retry with the first "
+            "name, values and files written into the script, or with resume=True if only a value of the "
+            "training function differs. Any other retry trains it anew"
+        )
 
     def _begin(self, replaced: Entry | None, forerunner: Stored | None) -> FinishedRun:
         log, call, entry, queries = self._log, self._call, self._here, queries_of(self._log)
@@ -302,7 +332,8 @@ class _Call:
         log.unfinished.add(index)
         for plan in spec.plans.values():
             queries.remember(plan)
-        if (kept := queries.note_for(index)).queries:
+        read = reads_of([each.files() for each in fixed_sources(nodes_of(spec.plans.values()))]).tags
+        if (kept := queries.note_for(index, sorted(ledger_of(log).own_tags(read))[:MOST_INPUTS])).queries:
             log.note(kept_at, kept)
         self._note_call(stored)
 
@@ -341,6 +372,7 @@ class _Call:
         spec: TrainSpec,
         confirm: Callable[[Inputs], Awaitable[None]],
         leftovers: dict[str, Leftover],
+        has_other_inodes: bool = False,
     ) -> FinishedRun:
         """Its end is noted on the way out, before the program can act on it."""
         log, index, before = self._log, stored.call.index, stored.uses
@@ -362,7 +394,7 @@ class _Call:
 
             coordinator.check.on_record, coordinator.confirm = note_first_step, confirm_run
 
-        call = TrainCall(index, watched_as=index, leftovers=leftovers)
+        call = TrainCall(index, watched_as=index, leftovers=leftovers, has_other_inodes=has_other_inodes)
         with self._ending(stored, entry), watching(log, used, have_functions(spec.plans.values()), index):
             try:
                 finished = self._session.run(coordinate(self._session, call, spec, watch))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import files, other_disks, sealing
+from drumline.runtime.reruns import files, fresh, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.places import constants
@@ -41,8 +41,9 @@ class Matcher:
         self._names, self._runs = names_of(log), stored_runs_of(log)
         self.line = self._names.timeline(call.name)
         self.reason = ""  # Why the run that it is most like will not do.
-        self.passed: Stored | None = None  # An unfinished one from which it differs only in a value.
         self.gone = gone_forerunners(log, call, here)
+        self.changed: list[str] = []  # The variables in which it differs from that run.
+        self._passed: list[Stored] = []  # Unfinished ones from which it differs only in a value.
         named = [each for each in self._runs.earlier if self._is_named_alike(each)]
         compared = (self._compare(each) for each in named if log.is_unclaimed(each.call.index))
         self._alike = [each for each in compared if each]
@@ -63,7 +64,7 @@ class Matcher:
             and self._is_named_alike(other)
             and (old.round.values, old.round.counts, old.code, old.rows.exact)
             == (now.values, now.counts, call.parts.code, call.present.exact)
-            and call.difference_from(old, False) <= Difference.FRESH
+            and call.difference_from(old) <= Difference.FRESH
             and not files.changed(other.uses.inputs)
         )
 
@@ -137,7 +138,7 @@ class Matcher:
             and old.code == call.parts.code
             and call.form_for(old.rows, stored.is_open)
         )
-        return Match(stored, form, call.difference_from(old, stored.is_open)) if form else None
+        return Match(stored, form, call.difference_from(old)) if form else None
 
     def _allows(self, match: Match) -> bool:
         """What may be meant can differ only for an unfinished run, and only if the call can be no other."""
@@ -158,18 +159,38 @@ class Matcher:
         is_only = not (here and here.state == "finished") and all(
             each.difference > difference for each in rivals
         )
-        most = Difference.MOVED if stored.precedes_retry and stored.note.taken_at else Difference.TIMING
-        if stored.is_open and is_only and difference <= most and (is_main_thread() or len(self._alike) == 1):
+        is_held = difference is Difference.HELD and not (stored.precedes_retry and stored.note.taken_at)
+        if stored.is_open and is_only and is_held and (is_main_thread() or len(self._alike) == 1):
             return True
         self.note_difference(match, is_only)
         return False
 
     def note_difference(self, match: Match, is_only: bool = True) -> None:
         stored = match.stored
-        what = self._call.changes_since(stored.note) if isinstance(stored.note, CallNote) else "a value"
-        self.reason = self.reason or f"{what} is not the same"
-        if stored.is_open and is_only and not stored.precedes_retry and self._is_unchanged(match):
-            self.passed = stored
+        if not self.reason:
+            self.changed = self._call.changes_since(stored.note) if isinstance(stored.note, CallNote) else []
+            self.reason = f"{', '.join(self.changed) or 'a value that its function uses'} is not the same"
+        if stored.is_open and is_only and is_main_thread():
+            self._passed.append(stored)
+
+    def unfinished(self) -> list[Stored]:
+        """The runs that this very call began before a restart, whatever its name, data or values are now."""
+        here = self.line.counterpart(self._here)
+        if here and here.state == "finished":
+            return []
+        ahead = (e for e in self._runs.earlier if e.is_open and self._log.is_unclaimed(e.call.index))
+        return [e for e in ahead if not e.precedes_retry and (e in self._passed or self._was_made_here(e))]
+
+    def _was_made_here(self, stored: Stored) -> bool:
+        old, here, name = stored.note, self._here, self._call.name
+        if not isinstance(old, CallNote) or old.keys != here.keys or old.round.is_surely_not(here.round):
+            return False
+        # Threads come in any order, so only a name tells their calls apart.
+        if not (is_main_thread() or here.keys or fresh.is_new(name) or (name and name == stored.call.name)):
+            return False
+        entries = self._names.timeline(stored.call.name).entries
+        place = next((each.place for each in entries if each.run == stored.call.run), None)
+        return place.calls == here.place.calls if place and here.place else old.code == self._call.parts.code
 
     def _may_be_next_round(self, stored: Stored) -> bool:
         """A loop with no variable may have marked its last run as done, and now reads another round's input.
@@ -270,7 +291,7 @@ class Matcher:
         if old.precedes_retry:
             return note.rows.paths == call.rows.paths and not self._may_follow(entry, old, note)
         is_alike = call.rows.is_alike(note.rows) and call.rows.has_files_of(note.rows)
-        return is_alike and call.difference_from(note, False) <= Difference.TIMING
+        return is_alike and call.difference_from(note) <= Difference.HELD
 
     def _may_follow(self, entry: Entry, old: Stored, note: CallNote) -> bool:
         """Any value but a constant may stem from a mark of the first try's, which can lie anywhere."""
@@ -287,7 +308,7 @@ class Matcher:
         if note.code != call.parts.code or (changed and changed <= constants()):
             has_values = changed <= constants()
         else:
-            has_values = call.difference_from(note, True) <= Difference.TIMING
+            has_values = call.difference_from(note) <= Difference.HELD
         return not (has_values and call.rows.is_alike(note.rows))
 
     def _has_lost_input(self, old: Stored, note: CallNote) -> bool:

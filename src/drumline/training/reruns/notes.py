@@ -21,10 +21,9 @@ from drumline.data.reruns.description import (
     nodes_of,
     parts_of,
     request_form,
-    times_follow,
 )
 from drumline.data.reruns.queries import queries_of, with_fixed_files
-from drumline.runtime.reruns import files, fresh, glances, sealing
+from drumline.runtime.reruns import draws, files, fresh, glances, sealing
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.uses import Uses
@@ -41,7 +40,7 @@ class Rows(Struct, frozen=True):
 
     exact: str  # With their files' paths, sizes and times.
     versions: str  # Of those files.
-    request: str  # Without the files, and without any times and fresh paths.
+    request: str  # Without the files, and without any times and scratch names.
     readings: list[Reading]  # Those.
     interval: Interval
     paths: str  # That the program named.
@@ -50,8 +49,8 @@ class Rows(Struct, frozen=True):
     marks: bytes = b""  # Four bytes for each file.
 
     def is_alike(self, old: "Rows") -> bool:
-        """Whether the program asks for the same, apart from fresh paths and readings of the clock."""
-        return self.request == old.request and times_follow(old, self, may_be_rounded=False)
+        """Whether the program asks for the same, apart from scratch names."""
+        return (self.request, self.readings) == (old.request, old.readings)
 
     def has_files_of(self, old: "Rows") -> bool:
         """They may have been staged again, and others may have come."""
@@ -90,7 +89,7 @@ class UsesNote(Struct, frozen=True, tag="uses 2"):
 
 @dataclass(frozen=True)
 class Form:
-    """The call on one listing of its files, and with one reading of its times."""
+    """The call on one listing of its files."""
 
     spec: TrainSpec
     exact: str
@@ -135,29 +134,30 @@ class Call:
     def pairs_with(self, old: CallNote) -> list[tuple[Value, Value]]:
         return list(zip(self.stored_values(old) or (), self.parted.values, strict=False))
 
-    def difference_from(self, old: CallNote, is_open: bool) -> Difference:
-        """The greatest among the functions' values. Only an unfinished run's date may have moved."""
+    def difference_from(self, old: CallNote) -> Difference:
+        """The greatest among the functions' values."""
         if (stored := self.stored_values(old)) is None:
             return Difference.NONE if old.function == self.parted.exact else Difference.OTHER
         for position in [each for each in self.parted.refs if stored[each].value.digest]:
             self.parted.wait_for(position, None)  # It came then, so it will come now.
         pairs = zip(stored, self.parted.values, strict=True)
-        found = (difference(*pair, old.rows.interval, self.interval, is_open) for pair in pairs)
+        found = (difference(*pair) for pair in pairs)
         return max(found, default=Difference.NONE)
 
     def form_for(self, old: Rows, is_open: bool) -> Form | None:
-        """A finished run can do with the same bytes in other files, as a new temporary folder has them."""
+        """A finished run can do with the same bytes in other files, as a new temporary folder has them.
+
+        An unfinished one can do with other inodes, since its saved blocks are then compared.
+        """
         for form in self.forms:
-            if form.exact == old.exact and is_same_version(old.versions, form.versions, is_open):
+            if form.exact == old.exact and (is_open or is_same_version(old.versions, form.versions, False)):
                 return form
         now = self.rows
         is_staged_again = not is_open and old.is_digested and old.contents == now.contents
-        is_same_request = (old.request, old.readings) == (now.request, now.readings)
-        return self.present if is_staged_again and is_same_request else None
+        return self.present if is_staged_again and now.is_alike(old) else None
 
-    def changes_since(self, old: CallNote) -> str:
-        names = [name for name, digest in self.parts.values.items() if old.names.get(name) != digest[:4]]
-        return ", ".join(names) or "a value that its function uses"
+    def changes_since(self, old: CallNote) -> list[str]:
+        return [name for name, digest in self.parts.values.items() if old.names.get(name) != digest[:4]]
 
 
 def form_of(spec: TrainSpec, plans: dict[str, Plan]) -> Form:
@@ -168,7 +168,10 @@ def form_of(spec: TrainSpec, plans: dict[str, Plan]) -> Form:
 
 def rows_of(form: Form) -> Rows:
     plans = form.spec.plans
-    nodes, named = nodes_of(plans.values()), lambda source: list(map(fresh.without, source.named_paths))
+    nodes, named = (
+        nodes_of(plans.values()),
+        lambda source: list(map(draws.without_scratch_names, source.named_paths)),
+    )
     request = describe(
         [{name: request_form(plan, named) for name, plan in plans.items()}, options_of(form.spec)]
     )

@@ -8,8 +8,9 @@ from msgspec import Struct, structs
 from drumline.errors import Error, GangFailedError, ResumeError, TaskError
 from drumline.protocol.control_messages import GetRun, Run, SavedCheckpoint
 from drumline.runtime.failures import in_one_line
-from drumline.runtime.reruns.job_log import unlogged_index
+from drumline.runtime.reruns.job_log import job_log_of, unlogged_index
 from drumline.runtime.session import Session
+from drumline.runtime.tasks.notes import run_digest
 from drumline.training import repeats
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.driver.coordinator import Coordinator
@@ -39,6 +40,7 @@ async def repeat_first_steps(
     if not first or not any(step.digests for step in first.steps):
         return NO_FIRST_STEPS
     spec = replace(spec, workers=first.workers, min_workers=min(spec.min_workers, first.workers))
+    spec = replace(spec, member=structs.replace(spec.member, halts_after=first.steps[-1].position.step))
     return await _FirstSteps(session, spec, first, inputs).verdict()
 
 
@@ -94,6 +96,7 @@ class _Trial(Coordinator):
         try:
             run = await (self._find_run() if self._has_own_inputs else self._open_run())
             self._progress.run = run.id
+            job_log_of(self._session).trials.add(run_digest(run.id))
             await self._train_or_fail(run)
         except (TaskError, ResumeError, GangFailedError) as error:
             return NotCompared(f"repeating the run ended in {in_one_line(error)}")

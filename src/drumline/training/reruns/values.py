@@ -18,8 +18,7 @@ from collections.abc import Iterator
 from pathlib import PurePath
 from typing import Any, NamedTuple
 
-from drumline.data.reruns.clock_readings import Interval
-from drumline.data.reruns.description import ValueDigester, describe, digest_of, times_follow
+from drumline.data.reruns.description import ValueDigester, digest_of
 from drumline.errors import Error
 from drumline.runtime.api import ActorHandle, ObjectRef, get
 from drumline.runtime.reruns import fresh
@@ -30,21 +29,16 @@ from drumline.runtime.variables.api import data_variables
 MOST_VALUES, LONGEST_TEXT = 2048, 1024  # Any more are data, which must be equal.
 REF_WAIT_S = 1.0  # The task behind a ref may be waiting for the call that is being described.
 _MOST_CHARACTERS = 100_000
-# Any float from 16 up is a multiple of this. So are the differences of a clock's readings, and their sums.
-_CLOCK_GRAIN_S = 2.0**-48
 _KINDS = str, int, float, dt.datetime, dt.date, dt.timedelta, uuid.UUID
 _TEXTS = str, PurePath, uuid.UUID
-_LONG_ID = re.compile(r"[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=\d*[a-f])[0-9a-f]{16,}")
 _PROGRAM, _NONE = "<program>", object()
 
 
 class Difference(enum.IntEnum):
     NONE = 0
-    FRESH = 1  # Each attempt drew it, or read it from the clock.
-    MOVED = 2  # A time that has moved with the clock.
-    ID = 3  # A long id from elsewhere, an actor, or parameters that start at random.
-    TIMING = 4  # It may be a number of seconds that each attempt measured.
-    OTHER = 5
+    FRESH = 1  # A label: each attempt drew it, or read it from the clock.
+    HELD = 2  # An actor, or a ref whose value had not come. No attempt can hand those to the next.
+    OTHER = 3
 
 
 class Held(NamedTuple):
@@ -89,11 +83,11 @@ class Parted(ValueDigester):
             return None
         self._room -= len(value) if type(value) is str else 0
         value = _with_text(value, os.path.dirname(script()) or "\0", _PROGRAM)
-        self.values.append(Value(value, fresh.parts_of(str(value) if isinstance(value, PurePath) else value)))
+        self.values.append(Value(value, fresh.parts_of(value, may_be_round=True)))
         return type(value).__name__
 
 
-def difference(old: Value, new: Value, before: Interval, now: Interval, may_be_rounded: bool) -> Difference:
+def difference(old: Value, new: Value) -> Difference:
     was, value = old.value, new.value
     if type(was) is not type(value):
         return Difference.OTHER
@@ -101,24 +95,15 @@ def difference(old: Value, new: Value, before: Interval, now: Interval, may_be_r
         is_known = was.digest and value.digest
         if is_known and was == value:
             return Difference.NONE
-        return Difference.OTHER if is_known and value.kind == "ref" else Difference.ID
+        return Difference.OTHER if is_known else Difference.HELD
     if repr(was) == repr(value):
         return Difference.NONE
     # A part that was fresh then may have been kept, as `once` does.
     parts = re.compile("|".join(map(re.escape, sorted({*old.fresh, *new.fresh}, key=len)[::-1])) or "(?!)")
     is_text = isinstance(value, _TEXTS)
     masked = [parts.sub("\0", str(each)) for each in (was, value)]
-    if masked[0] == masked[1] if is_text else old.fresh and new.fresh:
-        return Difference.FRESH
-    first, second = map(describe, masked if is_text else (was, value))
-    first, second = first._replace(interval=before), second._replace(interval=now)
-    if first.digest == second.digest and times_follow(first, second, may_be_rounded):
-        return Difference.MOVED
-    if is_text and _LONG_ID.sub("\0", masked[0]) == _LONG_ID.sub("\0", masked[1]):
-        return Difference.ID
-    if type(value) is float and all(round(each, 3) == each for each in (was, value)):
-        return Difference.OTHER  # Settings such as 0.5 and 2.0 lack low bits too.
-    return Difference.TIMING if _is_timing(was, before) and _is_timing(value, now) else Difference.OTHER
+    is_label = masked[0] == masked[1] if is_text else old.fresh and new.fresh
+    return Difference.FRESH if is_label else Difference.OTHER
 
 
 def is_other_text(old: Value, new: Value) -> bool:
@@ -169,7 +154,7 @@ def _spellings(value: Value) -> list[str]:
     if isinstance(found := value.value, uuid.UUID):
         return [str(found), found.hex]
     if isinstance(found, _TEXTS):
-        return value.fresh or _LONG_ID.findall(str(found))
+        return value.fresh
     return (
         [str(found), str(int(found))]
         if value.fresh and isinstance(found, int | float) and found > 1e9
@@ -231,10 +216,3 @@ def _may_differ(value: Any) -> bool:
 def _with_text(value: Any, old: str, new: str) -> Any:
     has_it = isinstance(value, str | PurePath) and old in str(value)
     return type(value)(str(value).replace(old, new)) if has_it else value
-
-
-def _is_timing(value: Any, attempt: Interval) -> bool:
-    longest_s = attempt.end - attempt.start
-    if type(value) is dt.timedelta:
-        return 0 <= value.total_seconds() <= longest_s
-    return type(value) is float and 0 <= value <= longest_s and value % _CLOCK_GRAIN_S == 0

@@ -1,0 +1,145 @@
+"""Refuses a write that is like no earlier one, if making it would double rows or lose them."""
+
+import os
+import re
+from collections.abc import Iterable, Sequence
+
+from drumline.data.io.storage import File
+from drumline.data.reruns import arrivals
+from drumline.data.reruns.callers import Caller
+from drumline.data.reruns.queries import queries_of
+from drumline.data.reruns.write_history import WriteHistory
+from drumline.data.reruns.write_rules import Earlier, WriteNote
+from drumline.errors import ResumeError
+from drumline.runtime.reruns import advice, fresh
+from drumline.runtime.reruns.retries import last_end
+
+
+class Harm:
+    """`files` are those that the new write reads, and `scratch` the scratch names in its folder's path."""
+
+    def __init__(
+        self,
+        history: WriteHistory,
+        caller: Caller,
+        new: WriteNote,
+        files: Sequence[File],
+        overwrite: bool,
+        scratch: list[str],
+    ) -> None:
+        self._history, self._caller, self._new = history, caller, new
+        self._files, self._overwrite, self._scratch = files, overwrite, scratch
+        self._origins = {each.tag: each for each in history.origins(new)}
+        seen = [history.seen_by(caller, tag) for tag in self._origins if tag != new.tag]
+        self._ahead = [each for each in seen if each.is_ahead and not each.is_kept_by_once]
+        self._passed = [new, *(each.note for each in seen if not each.is_ahead)]
+        self._outside = {form for each in self._passed for form in each.outside}
+
+    def check(self, in_folder: Iterable[Earlier]) -> None:
+        if not self._new.completes:
+            self._check_own_result()
+            self._check_other_folder()
+        for each in in_folder:
+            if each.is_ahead and each.is_whole and not (self._overwrite and self._is_another_round(each)):
+                self._check_can_be_made_again(each)
+                self._check_not_needed(each)
+
+    def _check_own_result(self) -> None:
+        """A write that reads its own folder has been compared with the earlier ones there."""
+        new = self._new
+        for old in (each.note for each in self._ahead if not self._is_another_round(each)):
+            has_same_rows = bool(old.outside & self._outside) or self._brings_rows_of(old)
+            is_here = _is_like(old.folder, new.folder, self._scratch)
+            is_own = old.place.lines == new.place.lines or (is_here and (old.replaces_rows or has_same_rows))
+            if is_own and new.kind == "plain":
+                raise ResumeError(
+                    "write_parquet: this code is running again, and its rows come from what it has already "
+                    f"written to {old.folder}, above a write that had replaced its input. They might be "
+                    'added twice. Nothing was written. Put those steps in one call, as in dl.once("load", '
+                    "load). To go on now, take the finished steps out of the script, and retry"
+                )
+
+    def _check_other_folder(self) -> None:
+        new, scratch = self._new, self._scratch
+        alike = [each for each in self._history.same_calls(new, self._caller) if each.is_ahead]
+        if any(_is_like(each.note.folder, new.folder, scratch) for each in alike):
+            return
+        for each in alike:
+            old, is_same_round = each.note, each.note.place.round == new.place.round
+            is_stamped = _is_like(old.folder, new.folder, fresh.parts_of(new.folder, may_be_round=True))
+            is_sure = is_same_round and (new.place.round.is_named or old.request == new.request)
+            # A write that was lost in its commit may be whole, though its end was never noted.
+            is_there = _may_have_rows(old.folder) or (old.finished and not self._is_retry_of(each))
+            is_edited = self._is_retry_of(each) and (old.above != new.above or not new.is_programs)
+            if is_there and (is_stamped or (is_sure and not is_edited)):
+                raise ResumeError(
+                    f"write_parquet: this code is running again, and has already written to {old.folder} "
+                    "with this call. It now names another folder, so the rows would be there twice. Nothing "
+                    f"was written. {advice.keep_values()}. To go on now, retry with the first folder's name "
+                    "written into the script"
+                )
+
+    def _check_can_be_made_again(self, write: Earlier) -> None:
+        may_be_mended = self._overwrite and self._is_retry_of(write)
+        pending, seen = [write.note.tag], set(self._origins)
+        while pending:
+            if (tag := pending.pop()) in seen:
+                continue
+            seen.add(tag)
+            old = self._history.notes[tag][1]
+            if cause := self._lack_of(old, may_be_mended):
+                raise ResumeError(
+                    f"write_parquet: this code is running again, and {write.note.folder} has rows from "
+                    f"{cause}. The call now brings other files or rows, and the first could not be made "
+                    f"again. Nothing was written. {advice.keep_values()}. Put a write whose input will go "
+                    'in a call of its own, as in dl.once("load", load). To go on now, take the finished '
+                    "write out of the script, or delete that folder if its rows may go, and retry"
+                )
+            pending += (each for each in old.sources if self._history.seen_by(self._caller, each).is_ahead)
+
+    def _check_not_needed(self, write: Earlier) -> None:
+        if not self._is_retry_of(write) and queries_of(self._history.log).is_needed_by_a_run(write.note.tag):
+            raise ResumeError(
+                f"write_parquet: this code is running again, and would give {write.note.folder} other rows "
+                "than its unfinished run began with. Nothing was written, and the checkpoint is kept. "
+                f"{advice.keep_values()}. To go on from the checkpoint now, retry with the finished write "
+                "taken out of the script. Any other retry trains the run anew"
+            )
+
+    def _lack_of(self, old: WriteNote, may_be_mended: bool) -> str:
+        if old.rows and not (may_be_mended or self._brings_rows_of(old)):
+            return "memory"
+        if old.outside <= self._outside and (old.kind == "plain" or old.read is None):
+            return ""
+        if old.read is None:
+            has_grown = arrivals.before_growth(list(self._files), old.outside, old.newest_ns)
+            return "" if has_grown else "other files, of which release 0.6.0 noted too little"
+        fate = old.read.fate(self._files)
+        return "" if fate == "there" or (fate == "changed" and may_be_mended) else f"a file that has {fate}"
+
+    def _brings_rows_of(self, old: WriteNote) -> bool:
+        return bool(old.rows) and any(old.rows == each.rows for each in self._passed)
+
+    def _is_retry_of(self, write: Earlier) -> bool:
+        return self._caller.had_raised if write.is_of_caller else write.note.interval.end < last_end()
+
+    def _is_another_round(self, write: Earlier) -> bool:
+        """An edit may have put the old write in `once`, as our refusals advise, or taken it out."""
+        old, new = write.note.place, self._new.place
+        if write.is_kept_by_once or old.step != new.step:
+            return True
+        if old.keys != new.keys:
+            is_nested = all(one == other for one, other in zip(old.keys, new.keys, strict=False))
+            return not (is_nested and self._is_retry_of(write))
+        return old.round.is_surely_not(new.round)
+
+
+def _is_like(old: str, new: str, parts: list[str]) -> bool:
+    """Whether the paths differ at most where the new one has these parts."""
+    fixed = re.split("|".join(map(re.escape, parts)), new) if parts else [new]
+    return bool(re.fullmatch("[^/]+".join(map(re.escape, fixed)), old))
+
+
+def _may_have_rows(folder: str) -> bool:
+    names = (name for _, _, names in os.walk(folder) for name in names)
+    return not os.path.isabs(folder) or any(name.endswith(".parquet") for name in names)

@@ -1,0 +1,72 @@
+"""The files that a write read, in a short form that shows later whether they are still there."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal
+
+import xxhash
+from msgspec import Struct
+
+from drumline.data.io.included import is_included
+from drumline.data.io.storage import File
+
+_MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
+_NAME_BYTES, _MARK_BYTES = 8, 14
+
+Fate = Literal["there", "changed", "gone"]
+
+
+class ReadFiles(Struct, frozen=True, array_like=True):
+    folders: list[str]  # The local ones. If they are many, one above them all, with a slash at its end.
+    marks: bytes  # For each file a digest of its path, and one of its size and time. Empty if they are many.
+    digest: str  # Of all the marks.
+    newest_ns: int
+
+    @classmethod
+    def of(cls, files: Sequence[File]) -> "ReadFiles":
+        """Included files are left out, since their originals stay with whoever sent them."""
+        files = [each for each in files if not is_included(each)]
+        folders = sorted({os.path.dirname(each.path) for each in files if os.path.isabs(each.path)})
+        if len(folders) > _MOST_FOLDERS:
+            folders = [f"{top}/"] if (top := os.path.commonpath(folders)) != "/" else []
+        marks, newest_ns = _marks(files), max((each.modified_ns for each in files), default=0)
+        return cls(folders, b"".join(sorted(marks)) * (len(marks) <= _MOST_MARKS), _digest(marks), newest_ns)
+
+    def fate(self, listed: Sequence[File]) -> Fate:
+        """A remote file counts as gone unless it is among the `listed`. So does one that cannot be told."""
+        return "there" if self._fate_among(listed) == "there" else self._fate_among([*listed, *self._local()])
+
+    def _fate_among(self, files: Sequence[File]) -> Fate:
+        if not self.marks:
+            older = _marks(each for each in files if each.modified_ns <= self.newest_ns)
+            return "there" if self.digest in (_digest(older), _digest(set())) else "gone"
+        present = _marks(files)
+        marks = {self.marks[at : at + _MARK_BYTES] for at in range(0, len(self.marks), _MARK_BYTES)}
+        if marks <= present:
+            return "there"
+        old, new = ({mark[:_NAME_BYTES] for mark in each} for each in (marks, present))
+        return "changed" if old <= new else "gone"
+
+    def _local(self) -> Iterator[File]:
+        for top in self.folders:
+            for folder, below, names in os.walk(top):
+                below[:] = below if top.endswith("/") else []
+                for path in (os.path.join(folder, name) for name in names):
+                    with contextlib.suppress(OSError):
+                        yield File(path, (status := os.stat(path)).st_size, status.st_mtime_ns)
+
+
+def _marks(files: Iterable[File]) -> set[bytes]:
+    def mark(file: File) -> bytes:
+        path, version = file.path, file.version if isinstance(file.version, str) else str(file.modified_ns)
+        if path.startswith("<table>/"):  # A lake table's pin ends with its snapshot.
+            path, _, version = path.rpartition("/")
+        parts = os.fsencode(path), f"{file.size} {version}".encode()
+        return b"".join(map(xxhash.xxh3_64_digest, parts))[:_MARK_BYTES]
+
+    return set(map(mark, files))
+
+
+def _digest(marks: set[bytes]) -> str:
+    return xxhash.xxh3_128_hexdigest(b"".join(sorted(marks)))
