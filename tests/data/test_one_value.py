@@ -432,8 +432,9 @@ def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
     assert len((tmp_path / "calls").read_text()) == 100
 
 
-def test_fill_null_leaves_no_null_in_half_floats_for_a_run_of_0_4(monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "4")
+@pytest.mark.parametrize("version", "456")
+def test_fill_null_leaves_no_null_in_half_floats_for_an_earlier_run(monkeypatch, version):
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", version)
     rows = dl.from_polars(pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16}))
     assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
 

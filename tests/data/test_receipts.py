@@ -113,6 +113,9 @@ def test_files_that_were_put_back_on_purpose_are_no_strays():
 
     assert strays(60 * 10**9) == ({path}, set())
     assert strays(late_copies.LATEST_LANDING_NS) == (set(), set())
+    stored[1] = stored[1]._replace(modified_ns=10**9)
+    assert late_copies.find([File(path, 1, 60 * 10**9)], [], stored, []) == (set(), {path})
+    assert not any(late_copies.find([File(path, 1, late_copies.LATEST_LANDING_NS)], [], stored, []))
 
 
 def days(**ids):

@@ -7,7 +7,7 @@ from benchmarks.preprocessing.awkward_inputs import cases, peak_memory
 
 
 # It is not strict, since a sample can miss the peak.
-@pytest.mark.xfail(raises=AssertionError, reason="the node holds up to 30 MB more")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the node holds up to 30 MB more")
 def test_a_function_that_expands_its_rows_before_a_shuffle_keeps_to_the_bound(
     make_cluster, tmp_path, monkeypatch
 ):
