@@ -70,6 +70,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Packing a shuffle's pieces by bits](bit-packing.md)
 - [After the shuffle: local tasks, few groups and the driver](after-the-shuffle.md)
 - [The object store: who gives way when it is full](object-store.md)
+- [Who holds a store's memory](who-holds-store-memory.md)
 - [Checksums in spill files](spill-checksums.md)
 - [Freeing what is spent](room.md)
 - [Keeping map outputs, or a second copy of the feature rows](map-outputs-or-second-copy.md)
@@ -147,6 +148,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [What it takes to save, delete or condemn](evidence.md)
 - [Zones, lost programs and second copies of rows](zones.md)
 - [A backup that outlives the cluster](backup.md)
+- [A keyed job's log is kept in the backup](job-logs-in-the-backup.md)
 
 ## Trainers and models
 
@@ -160,8 +162,10 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [Recognising the calls of a program that starts again](reruns.md)
 - [A training call is stored](stored-calls.md)
+- [Restarts compare exactly](exact-reruns.md)
 - [Committing a write](commits.md)
 - [Receipts, and one ledger of writes](receipts.md)
+- [A write says what it put in each folder](slips.md)
 - [A lost program keeps its queries' work](kept-work.md)
 - [What a retry looks at beside the files that a run read](what-a-retry-looks-at.md)
 - [A library before libc, under the watch of files](libc-shim.md)
@@ -200,6 +204,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [How soon to give up on a silent machine](suspicion.md)
 - [Load is not failure](load-is-not-failure.md)
 - [One sick node costs only its share](sick-nodes.md)
+- [One record of a node's health](one-health-record.md)
 - [A node watches its workers' memory](memory-watch.md)
 - [Ending the processes of a paused machine](wardens.md)
 - [Broken links and long outages](broken-links.md)

@@ -1,4 +1,4 @@
-"""Hard cases for a resume, a retry or a restart. docs/known-issues.md describes those that are open."""
+"""Hard cases for a resume, a retry or a restart. The README's known issues have those that are open."""
 
 import os
 

@@ -62,7 +62,7 @@ def embed(gang, steps):
 
 dl.connect()
 note(ROOT, "attempt", night=NIGHT, once=dl.once("id", lambda: uuid.uuid4().hex), factor=fern.FACTOR)
-# A night that is retried with another variable states its version, as docs/known-issues.md advises.
+# A night that is retried with another variable states its version, as the README's known issues advise.
 trips = dl.read_delta(f"{ROOT}/{NIGHT}/trips", version=1 if "GIVE_UP" in os.environ else None)
 rows = trips.join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
 ledger = f"{ROOT}/{NIGHT}/ledger"
