@@ -171,3 +171,52 @@ def test_a_querys_error_is_of_the_class_that_was_raised(shared_cluster):
         print(isinstance(error, KeyError))
     """
     assert run(shared_cluster, program) == ["True"]
+
+
+NOISE = """
+import functools, numpy as np
+class Noise:
+    def __init__(self): self.rng = np.random.default_rng()
+    def __call__(self, x=0): return self.rng.random()
+def draw(): return STEPS[-1]()
+"""
+IMPORTS_GENERATORS = {
+    "plug-in": ("STEPS = {}", "import plugin"),
+    "moved": ("STEPS = [Noise(), Noise()]", "m.STEPS.pop(0)"),
+    "handler": ("jitter = functools.singledispatch(lambda x: x)\njitter.register(int, Noise())", "m.jitter"),
+    "large": ("STEPS = [*({'a': None} for _ in range(11_000)), Noise()]", "m.STEPS"),
+}
+
+
+@pytest.mark.parametrize("form", IMPORTS_GENERATORS)
+def test_a_generator_that_any_import_made_is_not_cloned(shared_cluster, form):
+    module, program = IMPORTS_GENERATORS[form]
+    draw = "m.jitter(0)" if form == "handler" else "m.draw()"
+    program = f"    {program}\n    print(len({{float(ask(lambda: {draw})) for _ in range(3)}}))"
+    modules = {"m": NOISE + module, "plugin": NOISE + "import m\nm.STEPS[-1] = Noise()"}
+    assert run(shared_cluster, ASK + program, **modules) == ["3"]
+
+
+BY_NAME = """
+import sqlite3
+db = None
+def get(name):
+    global db
+    if db is None:
+        db = sqlite3.connect(":memory:")
+        db.execute(f"create table {name}(x)")
+    return db.execute("select name from sqlite_master").fetchone()[0]
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the source is read, and not what ran")
+def test_an_opener_that_never_ran_refuses_nothing(shared_cluster):
+    again = "def again():\n    global db\n    db = sqlite3.connect(':memory:', 30)\ndef on_error(): again()"
+    program = "    m.get('a')\n    print(ask(lambda: m.get('a')))"
+    assert run(shared_cluster, ASK + program, m=BY_NAME + again) == ["a"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="what a task has loaded into None stays in its worker")
+def test_a_later_task_does_not_get_an_earlier_ones_connection(make_cluster):
+    program = "    get = dl.remote(m.get)\n    print(*dl.get([get.remote(name) for name in 'ab']))"
+    assert run(make_cluster(nodes=1, slots=1), ASK + program, m=BY_NAME) == ["a b"]

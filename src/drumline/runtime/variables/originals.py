@@ -20,6 +20,7 @@ class Originals:
         self.vacant: set[Spot] = set()  # Where this process has had None.
         self._weak: dict[Spot, weakref.ref[Any]] = {}  # So that the program can free what it replaces.
         self._ids: dict[Spot, tuple[int, type]] = {}
+        self._filled: set[Spot] = set()
         self._generators: list[Any] = []  # No later one can then have the id of one of these.
         for path, value in values.items():
             self._search(path, value)
@@ -30,6 +31,14 @@ class Originals:
         if self._ids.get(spot) != (id(value), type(value)):
             self._ids.pop(spot, None)  # A third object may get the first one's id.
         return spot in self._ids
+
+    def has_new_generator(self, spot: Spot, generator: Any) -> bool:
+        """Whether the import left something else there. Another import may have filled a new spot."""
+        if any(each is generator for each in self._generators):
+            return False
+        path, steps = spot
+        was_vacant = any((path, steps[:length]) in self.vacant for length in range(len(steps) + 1))
+        return was_vacant or spot in self._filled
 
     def _search(self, path: Path, whole: Any) -> None:
         pending: list[tuple[tuple[Any, ...], Any]] = [((), whole)]
@@ -50,8 +59,9 @@ class Originals:
                     pending += (((*steps, key), parts[key]) for key in firsts)
 
     def _note(self, spot: Spot, value: Any) -> None:
+        self._filled.add(spot)
         if type(value).__weakrefoffset__:
             self._weak[spot] = weakref.ref(value)
         else:
             self._ids[spot] = id(value), type(value)
-            self._generators += [value] if is_generator(type(value)) else []
+        self._generators += [value] if is_generator(type(value)) else []

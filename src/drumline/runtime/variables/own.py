@@ -4,6 +4,7 @@ import contextlib
 import enum
 import io
 import mmap
+import sys
 import threading
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
@@ -138,6 +139,8 @@ def parts_of(value: Any) -> dict[Any, Any] | None:
 
 def is_found_again(key: Any) -> bool:
     """Whether another process can take that step into a value. A watched name is a string too."""
+    if type(key) is type and key.__module__ != "__main__":
+        return getattr(sys.modules.get(key.__module__), key.__qualname__, None) is key
     return isinstance(key, str) or SCALARS.issuperset(map(type, key if type(key) is tuple else [key]))
 
 

@@ -313,6 +313,10 @@ def _holes_in(variable: Variable, listed: Mapping[int, Any], is_stuck: bool) -> 
 def _hole(variable: Variable, steps: tuple[Any, ...], value: Any, why: Why, problem: str) -> Hole:
     imported = record.modules.get(variable.module)
     is_original = imported and imported.originals.has((variable.path, steps), value)
+    if imported and why is Why.GENERATOR and steps and not is_original:
+        is_imports_variable = imported.made.get(variable.path) == (id(variable.value), type(variable.value))
+        spot = variable.path, steps
+        is_original = is_imports_variable and not imported.originals.has_new_generator(spot, value)
     is_replaced = not is_original and why not in (Why.LISTED, Why.LOCK)
     problem = problem.partition(" at 0x")[0]  # An address would make equal values differ.
     names = (*(each.strip("<>") for each in variable.path), *steps)
