@@ -289,7 +289,9 @@ def test_partitions_are_named_as_polars_names_them_and_are_not_scattered(tmp_pat
     rows = dl.range(4000, 8).with_columns(key=pl.when(number % 40 > 0).then(pl.format("a/{}", number % 40)))
     rows.write_parquet(tmp_path / "ours", partition_by="key")
     rows.collect().write_parquet(tmp_path / "theirs", partition_by="key")
-    ours, theirs = ([f.parent.name for f in (tmp_path / each).glob("*/*")] for each in ("ours", "theirs"))
+    ours, theirs = (
+        [f.parent.name for f in (tmp_path / each).glob("*/*.parquet")] for each in ("ours", "theirs")
+    )
     assert sorted(ours) == sorted(theirs)
     assert_frame_equal(pl.read_parquet(tmp_path / "ours").sort("id"), rows.collect())
 

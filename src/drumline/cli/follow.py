@@ -93,6 +93,8 @@ async def _read_copy(client: ClusterClient, request: ReadLog) -> LogChunk | None
 
 async def _read_ended(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:
     """The controller's bytes come first, since a power cut spoils the end of a running program's log."""
+    if not request.offset and (first := await _read(client, address, request)) and first.data:
+        request = ReadLog(request.caller, first.offset)  # Of older output, the controller has only fragments.
     copy = await _read_copy(client, request) or LogChunk(request.offset, b"")
     if copy.data and copy.offset == request.offset:
         return copy
