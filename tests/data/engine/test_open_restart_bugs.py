@@ -1,0 +1,94 @@
+"""Open bugs of writes and queries whose program starts again."""
+
+import json
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_backfills import GROWN, arrive, rows_in
+from tests.data.engine.test_stopped_programs import run
+from tests.training.test_rerun_gaps import open_bug
+
+
+@pytest.fixture
+def table(tmp_path):
+    arrive(tmp_path, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+
+
+def seen(folder):
+    return json.loads((folder / "seen").read_text())
+
+
+def is_refused(job):
+    return job.returncode and "ResumeError" in job.output
+
+
+@open_bug("a listing by native code is not seen")
+def test_input_that_native_code_has_listed_is_not_left_out(shared_cluster, tmp_path, table):
+    listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
+    job = run(shared_cluster, tmp_path, GROWN.format(listing, ""), "loss", "")
+    assert is_refused(job) or rows_in(tmp_path) == [0, *seen(tmp_path)["done"]]
+
+
+@open_bug("a write that does not come again is compared with nothing")
+def test_rows_of_a_skipped_write_have_the_id_that_the_program_holds(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1])
+    program = """
+seen["id"] = os.urandom(8).hex()
+if files := list((HERE / "in").iterdir()):
+    append(dl.read_parquet(files).with_columns(v=pl.lit(seen["id"])), "out")
+    [each.unlink() for each in files]
+point("taken")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "taken")
+    assert is_refused(job) or rows_in(tmp_path) == [seen(tmp_path)["id"]]
+
+
+@open_bug("another library's read gets the rewritten rows")
+def test_polars_reads_the_first_rows_above_a_finished_rewrite(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[10.0, 30.0])
+    program = """
+seen["mean"] = mean = pl.read_parquet(HERE / "in/*.parquet")["v"].mean()
+dl.once("centre", lambda: write(read("in").with_columns(c("v") - mean), "in"))
+point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "written")
+    assert is_refused(job) or seen(tmp_path) == {"mean": 20}
+
+
+@open_bug("the child might mark the new file as done")
+def test_a_harmless_child_may_follow_a_write_that_left_input_out(shared_cluster, tmp_path, table):
+    job = run(shared_cluster, tmp_path, GROWN.format("", "os.system('true')"), "loss", "")
+    assert not job.returncode, job.output
+
+
+@open_bug("another timing looks like another row")
+@pytest.mark.parametrize("how", ["append", "write"])
+def test_a_finished_write_stands_though_its_timing_differs(shared_cluster, tmp_path, how):
+    program = f"""
+{how}(dl.from_polars(pl.select(v=1, seconds=0.25 if is_first("timed") else 0.26)), "out")
+point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "written")
+    assert not job.returncode and rows_in(tmp_path) == [1], job.output
+
+
+@open_bug("the write comes again as another query")
+def test_a_retry_keeps_a_first_append_from_a_range(shared_cluster, tmp_path):
+    program = "append(dl.range(2).select(v='id'), 'out'); point('written')"
+    job = run(shared_cluster, tmp_path, program, "retry", "written")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1], job.output
+
+
+@open_bug("the write counts as an effect of the function that fed it")
+def test_a_query_is_kept_though_another_function_fed_a_write(shared_cluster, tmp_path):
+    program = """
+write(dl.range(2).map_batches(lambda rows: rows), "out")
+drawn = dl.range(1).map_batches(lambda rows: pl.select(v=pl.lit(os.urandom(8).hex()))).materialize()
+first = dl.once("first", lambda: drawn.collect().item())
+point("made")
+seen["is kept"] = drawn.collect().item() == first
+"""
+    run(shared_cluster, tmp_path, program, "loss", "made")
+    assert seen(tmp_path)["is kept"]
