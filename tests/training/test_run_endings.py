@@ -170,7 +170,7 @@ def test_a_run_of_0_3_that_left_out_a_partition_is_refused(tmp_path, as_0_3, mon
     pl.DataFrame({"id": range(400), "state": ["done", "up.partial"] * 200}).write_parquet(
         tmp_path, partition_by="state"
     )
-    monkeypatch.setattr(folders, "is_partition", lambda name: False)
+    monkeypatch.setattr("drumline.data.io.leftovers.is_partition", lambda name: False)
     monkeypatch.setattr(folders, "is_doubtful_name", lambda name, is_folder: False)
     as_0_3(lambda: dl.read_parquet(tmp_path).select("id"), "states")
     with pytest.raises(dl.ResumeError, match=r"state=up\.partial was left out"):
