@@ -5,6 +5,7 @@ import os
 import sqlite3
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -75,3 +76,16 @@ def test_a_compiled_function_takes_many_shapes():
                 total(torch.ones(2 + gang.step))
 
     assert dl.train(fit, dl.range(80), workers=1).steps == 80
+
+
+@known("a column with so many values is not taken for a label")
+def test_input_that_is_sorted_by_thousands_of_labels_is_mixed():
+    def fit(gang):
+        labels = set()
+        for epoch in gang.epochs(1, max_steps=10):
+            for batch in epoch.batches(1000):
+                labels.update(batch["label"].tolist())
+        return len(labels)
+
+    rows = dl.range(400_000, blocks=40).select(label=pl.col("id") // 100, text=pl.lit("x" * 400))
+    assert dl.train(fit, rows, workers=1, seed=0).values[0] > 3000  # A full shuffle gives about 3,680.

@@ -6,11 +6,21 @@ from tests.support.seccomp import skip_without_file_guard
 from tests.training.restarting import answer_of
 from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
+from tests.training.test_skipped_rounds import STAGES
 
 
 @pytest.fixture
 def night(submit):  # noqa: F811
     return submit
+
+
+def shift_clocks(monkeypatch, folder, seconds):
+    """In every process that starts from now on, but not in files' times. `seconds` may be an expression."""
+    (folder / "sitecustomize.py").write_text(
+        f"import sys, time\nreal, shift = time.time_ns, {seconds}\n"
+        "time.time_ns = lambda: real() + shift * 10**9\ntime.time = lambda: real() / 1e9 + shift"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
 
 
 def or_refusal(program):
@@ -49,11 +59,7 @@ for turn in itertools.count():
 def test_a_restart_does_not_train_on_its_own_result_if_the_files_clock_is_behind(
     make_cluster, tmp_path, monkeypatch
 ):
-    (tmp_path / "sitecustomize.py").write_text(
-        "import time\nreal = time.time_ns\n"
-        "time.time_ns = lambda: real() + 3600 * 10**9\ntime.time = lambda: real() / 1e9 + 3600"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    shift_clocks(monkeypatch, tmp_path, 3600)
     (model := (cluster := make_cluster()).work / "model").write_text("0")
     program = """
 [weight] = dl.train(lambda gang: int((top / "model").read_text()) + 1, workers=1).values
@@ -82,3 +88,25 @@ except sqlite3.OperationalError as error:
     first = program.partition("try:")[0] + "answer()"
     night(f"RATE = 1{first}")
     assert night(f"RATE = 2{program}") == ["written"]
+
+
+@open_bug("a file's time is compared with the controller's clock")
+def test_a_retry_notices_a_new_file_though_the_controllers_clock_is_behind(request, monkeypatch, tmp_path):
+    skip_without_file_guard()
+    shift_clocks(monkeypatch, tmp_path, "-3600 * ('drumline.control' in sys.orig_argv)")
+    night, flag = request.getfixturevalue("night"), tmp_path / "prices/flag"
+    flag.parent.mkdir()
+    program = f"answer(*dl.train(lambda gang: os.path.exists('{flag}'), workers=1).values)"
+    night(program), flag.touch()
+    assert night(program) == [True]
+
+
+@open_bug("the skipped run may have been taken out of the program")
+def test_a_retry_may_skip_one_of_a_names_runs_by_a_mark(night):
+    program = f"""{STAGES}stage(1)
+if not (top / "done").exists():
+    stage(2), (top / "done").touch()
+answer(weight())
+"""
+    night(or_refusal(program))
+    assert night(or_refusal(program)) == [2]

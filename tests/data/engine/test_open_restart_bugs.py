@@ -6,6 +6,8 @@ import polars as pl
 import pytest
 
 from tests.data.engine.test_backfills import GROWN, arrive, rows_in
+from tests.data.engine.test_replaced_writers import column
+from tests.data.engine.test_rewrites_in_a_gang import resuming
 from tests.data.engine.test_stopped_programs import run
 from tests.training.test_rerun_gaps import open_bug
 
@@ -92,3 +94,11 @@ seen["is kept"] = drawn.collect().item() == first
 """
     run(shared_cluster, tmp_path, program, "loss", "made")
     assert seen(tmp_path)["is kept"]
+
+
+@open_bug("a read by another library does not show which rows the step builds on")
+def test_a_resumed_run_appends_once_to_a_table_that_it_reads_with_polars(shared_cluster, tmp_path):
+    program = resuming("pass", "add(rows(gang.step), lambda _: dl.from_polars(pl.read_parquet(TABLE)))")
+    for _ in range(2):
+        job = shared_cluster.run(program, tmp_path, check=False)
+    assert not job.returncode and column(tmp_path / "table", "value") == [0, 1, 2, 3], job.output
