@@ -3,6 +3,7 @@
 import pytest
 
 from tests.data.engine.test_backfills import arrive, rows_in
+from tests.data.engine.test_open_restart_bugs import is_refused
 from tests.data.engine.test_stopped_programs import run
 from tests.training.restarting import answer_of
 from tests.training.test_open_rerun_bugs import or_refusal
@@ -73,3 +74,31 @@ for city, files in {"north": sorted(map(str, top.glob("logs/*")))}.items():
     answer(*train_and_lose_machine(dl.read_parquet(files), name=city))
 """
     assert answer_of(cluster, or_refusal(program))[0] in (4, "refused")
+
+
+@open_bug("the edited query passes for the first one with the table added")
+@pytest.mark.parametrize(
+    "first, edited, rows",
+    [
+        (
+            ").filter(c('v') < 15).with_columns(c('v') * 10)",
+            ").with_columns(c('v') * 10).filter(c('v') < 15)",
+            [10],
+        ),
+        (").fill_null(0)", ", null_values='2').fill_null(0)", [0, 1]),
+    ],
+    ids=["order", "reader"],
+)
+def test_a_retry_does_not_ignore_an_edit_of_a_tables_first_append(
+    shared_cluster, tmp_path, first, edited, rows
+):
+    (tmp_path / "in.csv").write_text("v\n1\n2\n")
+    program = """
+new = dl.read_csv(HERE / "in.csv"{}
+old = [read("out")] if list(HERE.glob("out/*.parquet")) else []
+dl.concat([*old, new]).write_parquet(HERE / "out", overwrite=True)
+sys.exit({})
+"""
+    run(shared_cluster, tmp_path, program.format(first, 3), "retry", "")
+    job = run(shared_cluster, tmp_path, program.format(edited, 0), "retry", "")
+    assert is_refused(job) or rows_in(tmp_path) == rows
