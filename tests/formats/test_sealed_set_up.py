@@ -11,7 +11,7 @@ from drumline.training.member.carried.reader import ChangeReader
 from drumline.training.member.carried.texts import Texts
 from drumline.training.member.set_up import sealed_record
 from drumline.training.member.set_up.first_values import value_of
-from drumline.training.member.set_up.record import record_of
+from drumline.training.member.set_up.record import compare, record_of
 from drumline.training.old import set_up_record
 
 FIXTURE = Path(__file__).with_name("sealed-5.bin")
@@ -39,3 +39,11 @@ def test_keys_open_and_a_connection_is_known_to_be_missing(monkeypatch, token):
     assert held[TEXT] == 2 and unsteady == sealed_record.digest(TEXT) and b"sesame" not in KEYS.read_bytes()
     with pytest.raises(PicklingError, match="ledger_db has a connection"):
         bool(held["ledger_db"])
+
+
+@pytest.mark.parametrize("added", [0, 1])
+def test_a_strided_tensor_is_compared_with_its_copy(added):
+    x = pytest.importorskip("torch").arange(6.0).reshape(2, 3) + added
+    now = record_of(roots := {"turned": x.T, "column": x[:, 1], "expanded": x[:1].expand(4, 3)})
+    first = set_up_record.unseal(FIXTURE.with_name("strided-5.bin").read_bytes(), None, now)
+    assert [pair.name for pair in compare(first, now)[0]] == [*roots] * added

@@ -6,9 +6,12 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from drumline.training.member.set_up.record import Node, Record
+from drumline.training.member.carried import arrays
+from drumline.training.member.set_up.first_values import value_of
+from drumline.training.member.set_up.record import Node, Record, compare
 from drumline.training.member.set_up.sealed_record import LABEL, digest
 from drumline.training.member.state import sealing
+from drumline.training.member.state.in_place import is_torch
 
 HIDDEN = "a text that may be a secret"  # Begins the summary of one that has nothing but a digest.
 _KEYS = -1  # In place of a node's index, for the texts that are keys of dicts.
@@ -40,7 +43,19 @@ def unseal(readable: bytes, sealed: bytes | None, now: Record) -> Record:
         for key, at in edges.items():
             if type(key) is str and key.startswith(_SEALED_KEY):
                 first.nodes[at] = first.nodes[at]._replace(kept=False)
+    _match_tensors(first, now)
     return first
+
+
+def _match_tensors(first: Record, now: Record) -> None:
+    """The digest of a tensor that was not contiguous had its address in it, so only its copy can tell."""
+    for pair in compare(first, now)[0]:
+        if pair.first and pair.now and first.nodes[pair.first].kind == "array":
+            node = first.nodes[pair.first]
+            both = value_of(node), now.array_at(pair.now)
+            are_dense = all(is_torch(each, "Tensor") and arrays.is_dense(each) for each in both)
+            if are_dense and arrays.has_values_of(*(each.contiguous() for each in both)):
+                first.nodes[pair.first] = node._replace(summary=now.nodes[pair.now].summary)
 
 
 def _keys_in(record: Record) -> dict[Any, Any]:
