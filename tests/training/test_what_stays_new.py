@@ -29,6 +29,17 @@ def test_a_copy_of_the_generation_is_a_plain_integer_and_stays_new():
     assert restarted(lambda gang: gang.generation, "copy", lambda n: (n, type(n))) == ((0, int), (1, int))
 
 
+NAMES = {
+    "if": lambda gang: f"try-{gang.generation}{'.txt' if gang.size else ''}",
+    "and": lambda gang: "try-" + str(gang.generation) + (gang.size and ".txt"),
+}
+
+
+@pytest.mark.parametrize("word", NAMES)
+def test_a_name_made_of_the_generation_and_a_condition_stays_new(word):
+    assert restarted(NAMES[word], f"name with {word}", str) == ("try-0.txt", "try-1.txt")
+
+
 @pytest.mark.parametrize("days", [-7, 7])
 def test_a_time_that_the_clock_did_not_give_comes_back(days):
     cutoff = int(time.time()) + days * DAY_S
@@ -77,6 +88,9 @@ def test_an_edit_is_refused_whatever_it_looks_like(what):
 
 CREDENTIALS = {
     "short": from_variable("DB_PASS"),
+    "a storage key": from_variable("AZURE_STORAGE_KEY"),
+    "a cookie": from_variable("SESSION_COOKIE"),
+    "credentials": from_variable("DB_CREDENTIALS"),
     "encoded": from_variable("SIGNING_KEY", str.encode),
     "a header": from_variable("HF_TOKEN", "Bearer {}".format),
     "a URL": "postgres://ml:{}@db/clicks".format,

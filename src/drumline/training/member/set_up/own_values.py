@@ -40,9 +40,18 @@ class Process(NamedTuple):
 
 def is_assigning(frame: FrameType) -> bool:
     """Say whether the frame's statement keeps a result, which a `print` or a test does not."""
-    later = (each.opname for each in dis.get_instructions(frame.f_code) if each.offset > frame.f_lasti)
-    ends = (name for name in later if name.startswith(("STORE_", "RETURN_", "POP_")))
-    return not next(ends, "").startswith("POP_")
+    depth, first = 0, frame.f_lasti + 1  # How many values lie above the result, and the next offset.
+    for each in dis.get_instructions(frame.f_code):
+        if each.offset < first:
+            continue
+        if each.opname.startswith(("STORE_", "RETURN_")):
+            break
+        if each.opname.startswith("POP_") and not depth:
+            return False
+        if each.opname == "JUMP_FORWARD":
+            first = each.argval
+        depth = max(0, depth + dis.stack_effect(each.opcode, each.arg, jump=False))
+    return True
 
 
 def clocks() -> Clocks:
