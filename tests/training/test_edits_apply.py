@@ -147,3 +147,20 @@ def test_a_schedule_of_steps_is_refused_other_rows_in_a_step_until_it_is_named()
     with pytest.raises(dl.ResumeError, match=r"had 20 rows, and now has 10.*'schedule'"):
         train(partial(fit, epochs=2), "cosine", resume=True, changed=["workers"])
     assert train(partial(fit, epochs=2), "cosine", resume=True, changed=["workers", "schedule"]) == 15
+
+
+@pytest.mark.parametrize(
+    ("kind", "option", "value"),
+    [("RMSprop", "momentum", 0.9), ("RMSprop", "centered", True), ("AdamW", "amsgrad", True)],
+)
+def test_a_warm_start_may_turn_on_an_option_that_has_a_buffer(kind, option, value):
+    def fit(gang, **options):
+        model = torch.nn.Linear(1, 1)
+        gang.track(optimiser=(optimiser := getattr(torch.optim, kind)(model.parameters(), **options)))
+        for _ in gang.epochs(1):
+            model(torch.ones(1)).backward()
+            optimiser.step()
+        return optimiser.param_groups[0][option], int(optimiser.state[model.bias]["step"])
+
+    train(fit, f"without {option}")
+    assert train(partial(fit, **{option: value}), init_from=f"without {option}") == (value, 2)

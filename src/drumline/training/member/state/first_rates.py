@@ -13,6 +13,12 @@ MOST_DEPTH = 3
 SCHEDULED = ("lr", "initial_lr", "max_lr", "min_lr", "max_momentum", "base_momentum")
 CYCLED = ("momentum", "betas")  # By a scheduler that has left a `max_momentum`.
 _USUAL = (*CYCLED, "weight_decay", "eps")
+# The buffer that an option of Adam or RMSprop needs, after one that they make along with it.
+_BUFFERS = {
+    "amsgrad": ("exp_avg_sq", "max_exp_avg_sq"),
+    "momentum": ("square_avg", "momentum_buffer"),
+    "centered": ("square_avg", "grad_avg"),
+}
 
 
 def settings_of(optimiser: Any) -> tuple[str, ...]:
@@ -47,6 +53,7 @@ class FirstRates:
             is_cycled = any("max_momentum" in group for group in optimiser.param_groups)
             self._put_aside.append((optimiser, _settings(optimiser, SCHEDULED + CYCLED * is_cycled)))
             _set(optimiser, groups)
+            _add_buffers(optimiser)
         torch = sys.modules["torch"]
         others = (
             each for each in _inside(tracked) if not isinstance(each, torch.nn.Module | torch.optim.Optimizer)
@@ -87,3 +94,12 @@ def _set(optimiser: Any, groups: Groups) -> None:
         for name in SCHEDULED:
             group.pop(name, None)
         group.update(settings)
+
+
+def _add_buffers(optimiser: Any) -> None:
+    """Those of options that the other run lacked begin at zero, as in a first step."""
+    for group in optimiser.param_groups:
+        for state in (optimiser.state.get(each, {}) for each in group["params"]):
+            for option, (other, buffer) in _BUFFERS.items():
+                if other in state and buffer not in state and group.get(option):
+                    state[buffer] = sys.modules["torch"].zeros_like(state[other])
