@@ -78,6 +78,18 @@ def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_c
     assert "a newer cluster has taken over" in refused.stderr
 
 
+def test_loading_and_init_from_need_no_old_token(make_cluster, tmp_path):
+    old = make_cluster(backup=tmp_path / "backup")
+    clean = train(old, "monday").wait().stdout
+    warm = train(old, "tuesday", "init_from='monday'").wait().stdout
+    lose(old)
+
+    new = make_cluster(backup=tmp_path / "backup")
+    assert new.token != old.token
+    assert new.run(LOAD, "monday").stdout == "r1 finished\n"
+    assert train(new, "wednesday", "init_from='monday'").wait().stdout == warm != clean
+
+
 def test_a_backup_in_s3_waits_out_an_outage_holds_no_keys_and_notices_damage(make_cluster, s3_store):
     def start():
         cluster = make_cluster(up=False)
