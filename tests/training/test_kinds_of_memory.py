@@ -10,6 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.training.member.carried.marks import summary_of
+from drumline.training.member.files.write_only import only_assigns_into
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -112,6 +113,60 @@ def test_weights_in_the_users_file_are_refused_and_left_alone(path, convert, is_
     with pytest.raises(dl.ResumeError, match=r"weights.* mapped"):
         train(adding(lambda: convert(np.load(path, mmap_mode="r+")), name, is_tracked), name)
     assert np.load(path)[0, 0] >= 6
+
+
+@pytest.mark.parametrize("adds_in", [1, 5], ids=["before any checkpoint", "after one"])
+def test_a_lost_step_is_not_added_twice_to_a_mapped_file(path, adds_in):
+    name = f"added in {adds_in}"
+
+    def fit(gang):
+        total = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if (gang.generation, gang.step, adds_in) == (0, 2, 1):
+                    os._exit(1)
+                crash_once_saved(gang, name, 4, at=6)
+                total += gang.step == adds_in
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.total.* mapped"):
+        train(fit, name)
+
+
+def test_a_sum_in_a_mapped_file_goes_on_if_no_lost_step_changed_it(path):
+    def fit(gang):
+        total = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "untouched", 4, at=6)
+                total += gang.step in (1, 7)
+        return float(total[0, 0])
+
+    result = train(fit, "untouched")
+    assert (result.generations, result.values) == (2, [2])
+
+
+def test_results_that_lost_steps_overwrote_are_written_again(path):
+    def fit(gang):
+        last = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "overwritten", 4, at=7)
+                last[0, gang.step % 2] = gang.step
+                last.flush()
+
+    assert train(fit, "overwritten").generations == 2
+    assert np.load(path)[0].tolist() == [6, 7, 2, 3]
+
+
+WRITES = ["x[i] = y", "x[i:y] = 1", "x[y['id'].max(), :] = i; x.flush()", "z = y; x[z] = 0"]
+READS = ["x += 1", "x[i] += 1", "x[:] += 1", "x[i] = x[i] + 1", "y[i] = x", "y[x] = i", "y[:i] = x", "y(x)"]
+READS += ["x.T[i] += 1", "(y := x)[i] = 1", "y(lambda: x)", "y(**locals())", "x.put(i, y)"]
+
+
+@pytest.mark.parametrize("line", WRITES + READS)
+def test_only_plain_assignments_count_as_writes_alone(line):
+    exec(f"def use(x, y, i): {line}", made := {})
+    assert only_assigns_into(made["use"].__code__, "x") == (line in WRITES)
 
 
 def test_a_tracked_module_may_have_a_read_only_part(path):

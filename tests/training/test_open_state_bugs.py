@@ -29,22 +29,6 @@ def test_a_marker_of_a_lost_step_does_not_skip_its_work(tmp_path):
         assert train(fit, "marker", 1) == [1]
 
 
-@known("only the first repeated step is checked")
-def test_a_lost_step_is_not_added_twice_to_a_mapped_file(tmp_path):
-    np.save(tmp_path / "sum.npy", np.zeros(1))
-
-    def fit(gang):
-        total = np.load(tmp_path / "sum.npy", mmap_mode="r+")
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "mapped", 4, at=6)
-                total += gang.step == 5
-        return float(total[0])
-
-    with OR_STOPPED:
-        assert train(fit, "mapped", 1) == [1]
-
-
 @known("a count that is equal on all ranks looks like a shared one")
 def test_other_workers_keep_a_sum_of_equal_counts():
     def fit(gang, epochs):

@@ -58,6 +58,8 @@ class SetUpCheck:
         self._is_resumed = bool(resumption and resumption.saved.artifact.owner != launch.sender.run)
         self._is_resized = bool(resumption and resumption.is_resized)
         self._saved = resumption.state if resumption else None
+        is_unfinished = bool(resumption and not resumption.saved.artifact.final)
+        self._follows_a_loss = not self._is_replica and (is_unfinished or launch.sender.generation > 0)
         self._first: dict[str, Any] = {}
         if self._saved and self._saved.made:
             self._first = unpack(self._saved.made, tracker.saved_blobs)
@@ -146,6 +148,8 @@ class SetUpCheck:
         for pair in self._lost:
             if node := self._tracker.carrier.baseline.nodes.get(id(self._now.array_at(pair.now))):
                 node.copy = None
+        if self._follows_a_loss:
+            self._tracker.mapped.after_loss()
 
     def after_restore(self, is_last: bool) -> None:
         """The last restore is that of the checkpoint's step. Then this is a collective call."""
@@ -167,7 +171,7 @@ class SetUpCheck:
         if self._first and not self._is_replica:
             self._judge_restore(lost, [pair.label for pair in overruled])
         if self._saved and not self._is_replica:
-            self._tracker.mapped.after_restore(self._group, refilled, self._spec.repeats_first_step)
+            self._tracker.mapped.after_restore(self._group, refilled)
         self._first, self._saved = {}, None
 
     def check_batch_size(self, size: int) -> None:

@@ -210,7 +210,7 @@ class Tracker:
         self.files.end_set_up()
         carried = self._saved.carried if self._saved else None
         if self._saved:
-            self.mapped.written.update(self._process_state_in(self._saved).get("mapped files", ()))
+            self.mapped.restore(self._process_state_in(self._saved))
         self.carrier.enter_epochs(source, carried.functions if carried else [])
 
     def arrive(self, point: Point, source: object) -> None:
@@ -227,7 +227,7 @@ class Tracker:
             for name, holders in self._holders.items():
                 self._add_to_baseline(name, holders.first)
         self.carrier.make_baseline()
-        self.mapped.find(self.carrier.baseline)
+        self.mapped.find(self.carrier.baseline, self.carrier.labelled_calls())
         if self._fills_at_track:
             self.carrier.mark_copies(_arrays_in(self.states()))
         elif not self.watch:
@@ -370,7 +370,7 @@ class Tracker:
         if not self._settings:
             return generator_states()
         files: dict[str, Any] = {"logs": self.files.saved_logs(), "files": self.files.digests()}
-        files["mapped files"] = self.mapped.saved()
+        files |= self.mapped.saved()
         files = {"sealed": sealing.seal_object(files, "the loop's files")} if any(files.values()) else {}
         if not self.has_left_loop:  # Equal runs end with equal checkpoints.
             files |= self.files.times()
