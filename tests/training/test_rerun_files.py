@@ -30,7 +30,7 @@ def stage(name, rate, start=lambda: 0, each=lambda w: None, end=lambda w: None, 
             gang.rank or each(w.item())
         gang.all_reduce(np.ones(1))
         gang.rank or end(w.item())
-    dl.train(fit, dl.range(1) if label else None, name=name, **{"workers": 1} | options)
+    dl.train(fit, name=name, **{"workers": 1, "data": dl.range(1) if label else None} | options)
 
 load, save = lambda: read("w"), lambda w: write("w", w)
 add = lambda w: write("history", [*read("history", []), w])

@@ -146,7 +146,9 @@ def finish(cases):
         if shape == "one round for each start" and stop_at == last_point:  # The next start has its own round.
             expected = (4, {}) if "in place" in call else (1, {"result-0": "0", "result-1": "1"})
         verdict = "right" if outcome(name) == expected else "wrong"
-        verdicts.append([name, shape, call, "refused" if (data / name / "refused").exists() else verdict])
+        if (data / name / "refused").exists():  # What it had recorded by then must still be right.
+            verdict = "refused" if outcome(name)[1].items() <= expected[1].items() else "wrong"
+        verdicts.append([name, shape, call, verdict])
     (data / "verdicts.json").write_text(json.dumps(verdicts))
 '''
 
