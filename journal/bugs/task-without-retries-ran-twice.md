@@ -8,4 +8,6 @@
 
 **Fix.** Such a task is never queued again. Those three still wait for it. If its slot is taken for a gang or another job, it now raises `WorkerCrashedError`.
 
+**Cost.** With no fault at all, another job's gang can fail such a task, which 0.6.0 ran again. An independent check (a model) showed that, and `docs/jobs.md` now says it.
+
 **Test.** `test_a_task_without_retries_fails_when_its_revoked_worker_ends`.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from drumline.control.effects import Disconnected
 from drumline.control.membership import SILENCE_S
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.control.harness import Bench
@@ -79,3 +80,15 @@ def test_it_waits_for_a_lease_that_the_last_leader_could_not_record():
     lease_s = be_late(bench, "n3")
     bench.disk_is_stuck = False
     assert lease_s < wait_under_a_new_leader(bench, home, has_successor)
+
+
+@pytest.mark.parametrize("may_run", [False, True])
+def test_a_program_waits_for_the_lease_of_a_node_that_hung_up_and_may_still_run(may_run):
+    (bench := Bench()).submitted()
+    [home] = [node for node in bench.nodes.values() if node.drivers]
+    peer, home.peer, home.drivers = home.peer, None, []
+    bench.feed(Disconnected(peer, may_run))
+    bench.wait(MIN_WARD_LEASE_S)
+    assert any(node.drivers for node in bench.nodes.values()) != may_run
+    bench.wait(2)
+    assert any(node.drivers for node in bench.nodes.values())

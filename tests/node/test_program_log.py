@@ -105,3 +105,12 @@ def test_the_controllers_copy_makes_up_for_what_a_power_cut_has_spoilt():
     client, got = Mock(ask=ask_controller, nodes=Mock(ask=ask_node)), bytearray()
     asyncio.run(relay_output(client, "j1", lambda _, data: got.extend(data), follow=False))
     assert got == b"abcdef"
+
+
+@pytest.mark.parametrize(("last", "expected"), [(b"j", b"123..cd..hij"), (b"jklmnop", b".....cd..hijklmnop")])
+def test_gaps_delete_no_output_until_enough_has_followed_it(tmp_path, last, expected):
+    recorder = program_log.Recorder(tmp_path / "j1.0.log")
+    for chunk in LogChunk(0, b"123"), LogChunk(5, b"cd"), LogChunk(9, b"hi"), LogChunk(11, last):
+        recorder.unwritten = chunk
+        recorder.flush()
+    assert all_of(recorder) == expected

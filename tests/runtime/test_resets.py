@@ -391,3 +391,56 @@ def test_an_actor_outlasts_resets_of_its_nodes_link_to_the_leader(make_cluster):
     site = c.write(hook, "hook/sitecustomize.py").parent
     c.env |= {"PYTHONPATH": str(site), "RESET_FILE": str(c.work / "reset")}
     assert c.up(nodes=1, slots=1).run(HEAD + COUNTER + program, timeout=90).stdout == "2\n"
+
+
+@pytest.mark.parametrize("moment", ["asked", "answered"])
+def test_a_groups_actor_outlasts_a_reset_while_it_starts(shared_cluster, moment):
+    program = f"""
+    call = connection.Connection.call
+    def reset_once(self, request):
+        answer = call(self, request)
+        if type(request).__name__ == "StartWorker":
+            connection.Connection.call = call
+            self.abort() if {moment == "asked"} else answer.add_done_callback(lambda _: self.abort())
+        return answer
+    connection.Connection.call = reset_once
+    with dl.reserve(1) as group:
+        total = Total.options(lease=group.leases[0]).remote()
+        print(dl.get(total.add.remote()))
+    """
+    assert shared_cluster.run(HEAD + COUNTER + program).stdout == "1\n"
+
+
+LOSES_OUTPUT = """
+    from drumline.runtime.worker_links import WorkerLinks
+
+    def lose_until_reset(self, link, output):
+        if was_reset.is_set():
+            on_output(self, link, output)
+            if "reset" in output.lines:
+                has_come.set()
+        elif "reset" in output.lines:
+            link.abort(), was_reset.set()
+
+    @dl.remote
+    def say(text):
+        print(text)
+
+    on_output, WorkerLinks._on_output = WorkerLinks._on_output, lose_until_reset
+    was_reset, has_come = threading.Event(), threading.Event()
+"""
+
+
+def test_prints_that_a_reset_has_taken_are_sent_again(shared_cluster):
+    program = """
+    dl.get(say.remote("before\\nreset")), has_come.wait(60)
+    """
+    assert shared_cluster.run(HEAD + LOSES_OUTPUT + program).stdout == "before\nreset\n"
+
+
+def test_those_that_the_node_no_longer_has_are_counted(shared_cluster):
+    program = """
+    dl.get(say.remote(("x" * 999 + "\\n") * 2999 + "reset")), has_come.wait(60)
+    """
+    done = shared_cluster.run(HEAD + LOSES_OUTPUT + program)
+    assert f"lost {3000 - len(done.stdout.splitlines()):,} of the lines" in done.stderr

@@ -143,8 +143,8 @@ class Controller:
                     self._allocator.table.machines[member.info.id].asked_at = None
             case effects.ClockSet(forward_s):
                 self._state.jobs.shift_deadlines(forward_s)
-            case effects.Disconnected(peer):
-                self._disconnect(peer)
+            case effects.Disconnected(peer, may_run):
+                self._disconnect(peer, may_run)
             case effects.TimePassed(elapsed_s):
                 self._tick(min(elapsed_s, MAX_TICK_S))
         if not self.stale:
@@ -283,8 +283,10 @@ class Controller:
         for event in waiting:
             self._receive(event)
 
-    def _disconnect(self, peer: int) -> None:
+    def _disconnect(self, peer: int, may_run: bool) -> None:
         if member := self._membership.by_peer.get(peer):
+            if may_run:
+                self._nodes.hold_successors_back(member.info.id)
             self._nodes.node_died(member.info.id, "its connection closed")
         self._waiting = [event for event in self._waiting if event.call.peer != peer]
         self._allocator.pools.disown(peer)

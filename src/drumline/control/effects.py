@@ -28,6 +28,7 @@ class Answered(Struct):
 
 class Disconnected(Struct):
     peer: int
+    may_run: bool = False  # It is a node, and nothing shows that it has ended.
 
 
 class Written(Struct):

@@ -82,7 +82,11 @@ class NodeService:
         self._outbox.when_durable(lambda: self._accept_report(member, request, is_continuing))
 
     def fell_silent(self, id: str) -> None:
-        """It may only be paused, so what takes over from its processes waits until those have been ended."""
+        self.hold_successors_back(id)
+        self.node_died(id, "it fell silent", ends_processes=True)  # On a lone host, tasks have no lease.
+
+    def hold_successors_back(self, id: str) -> None:
+        """It may be paused or cut off, so what takes over from its processes waits until those have ended."""
         quiet_at = self._membership.quiet_at(id)
         self._membership.ward_leases.note_silent(id, quiet_at)
         is_unknown = id not in self._membership.live  # It never told this leader what it runs.
@@ -92,7 +96,6 @@ class NodeService:
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
-        self.node_died(id, "it fell silent", ends_processes=True)  # On a lone host, tasks have no lease.
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)

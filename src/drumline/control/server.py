@@ -182,11 +182,11 @@ class ControllerServer:
     async def _await_return(self, machine: Controller, peer: int) -> None:
         """A node whose port still listens has not died. It gets a moment to register again."""
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(RETURN_S):
+            async with asyncio.timeout(RETURN_S) as patience:
                 while (address := machine.address_of_node(peer)) and not await refuses(address, RETURN_S):
                     await asyncio.sleep(PORT_POLL_S)
         if self._machine is machine:
-            self._feed(effects.Disconnected(peer))
+            self._feed(effects.Disconnected(peer, may_run=patience.expired()))
 
     def _answered(self, peer: int, order: Request[Any], outcome: asyncio.Future[Any]) -> None:
         error = outcome.exception()

@@ -11,7 +11,7 @@ import msgspec
 from drumline import libc_shim, linux
 from drumline.node.environment import path_for, worker_environment
 from drumline.node.processes import Process, Processes
-from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork
+from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Forked, Preloading
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import PLAIN, Preload, WorkerSite
 from drumline.rpc.background import BackgroundTasks
@@ -24,6 +24,7 @@ class _Parent:
     def __init__(self, processes: Processes, preload: Preload, loads_ahead: bool) -> None:
         self.sock, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.sock.setblocking(False)
+        self._is_preloading = False
         with theirs:
             command = [
                 preload.python or sys.executable,
@@ -42,21 +43,23 @@ class _Parent:
 
     async def fork(self, order: Fork, outputs: list[int]) -> WorkerInfo:
         socket.send_fds(self.sock, [msgspec.msgpack.encode(order)], outputs)
-        answer = await self._answer()
-        if not answer:
-            raise ConnectionError
-        forked: WorkerInfo | str = msgspec.msgpack.decode(answer, type=WorkerInfo | str)
-        if isinstance(forked, str):
-            raise OSError(forked)
-        return forked
+        while answer := await self._answer():
+            match msgspec.msgpack.decode(answer, type=Preloading | Forked):
+                case Preloading(is_over):
+                    self._is_preloading = not is_over
+                case Forked(str(problem)):
+                    raise OSError(problem)
+                case Forked(WorkerInfo() as worker):
+                    return worker
+        raise ConnectionError
 
     async def _answer(self) -> bytes:
-        """Its imports may take any time, as long as it does something or waits for a core."""
+        """Only a job's libraries may sleep for long, as they do for a compiler, a lock or a download."""
         with BackgroundTasks() as tasks:
             receiving = asyncio.get_running_loop().sock_recv(self.sock, MAX_MESSAGE_BYTES)
             answer, looks, before = tasks.spawn(receiving, is_awaited=True), 0, None
             while not (await asyncio.wait([answer], timeout=LOOK_S))[0]:
-                now = linux.times_scheduled(self.process.pid)
+                now = None if self._is_preloading else linux.times_scheduled(self.process.pid)
                 looks, before = looks + 1 if now is not None and now == before else 0, now
                 if looks >= STILL_LOOKS:
                     raise TimeoutError(f"the process that forks them has hung for {looks * LOOK_S:g} s")

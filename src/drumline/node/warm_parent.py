@@ -51,10 +51,20 @@ OOM_SCORES = {"batch": 800, "actor": 400, "gang": 100}
 
 
 class Fork(Struct):
-    """Comes with stdout, stderr and any link to the warden. The answer is a `WorkerInfo`, or why not."""
+    """Comes with stdout, stderr and any link to the warden. The answer is `Forked`."""
 
     site: WorkerSite
     modules: list[str]  # Those of Drumline's own that the worker needs.
+
+
+class Preloading(Struct, tag=True):
+    """To the node, before and after the import of the libraries that a job has asked for."""
+
+    is_over: bool
+
+
+class Forked(Struct, tag=True):
+    worker: WorkerInfo | str  # Or why there is none.
 
 
 # A pid says that the node has read that worker's exit code, so it may be reaped.
@@ -78,7 +88,12 @@ def _load(modules: Iterable[str]) -> None:
 
 def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence[str]) -> None:
     """`ahead` is imported in the first idle moment, or for the first worker that needs more than tasks do."""
-    _load([WORKER_MODULE, *libraries])
+    _load([WORKER_MODULE])
+    if libraries:
+        with contextlib.suppress(ConnectionError):  # The node has ended.
+            node.send(msgspec.msgpack.encode(Preloading(is_over=False)))
+            _load(libraries)
+            node.send(msgspec.msgpack.encode(Preloading(is_over=True)))
     main = import_module(WORKER_MODULE).main
     decoder = msgspec.msgpack.Decoder(ForkOrder)
     orders = select.poll()
@@ -109,7 +124,7 @@ def serve(node: socket.socket, key: bytes, libraries: list[str], ahead: Sequence
             answer = str(error)
         for output in outputs:
             os.close(output)
-        node.send(msgspec.msgpack.encode(answer))
+        node.send(msgspec.msgpack.encode(Forked(answer)))
 
 
 def _role_of(order: Fork) -> str:

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import os
 import socket
+import sys
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from typing import Literal
@@ -35,6 +37,7 @@ from drumline.rpc.frames import FencedError, Request
 
 LEASE_ARRIVAL_S, LEASE_CHECK_S = 3.0, 0.25
 MAX_UNSENT_OUTPUT_BYTES = 2**20
+RECENT_OUTPUT_BYTES = 2**18
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
@@ -48,6 +51,14 @@ class _WorkerProcess:
         self.process: Process | None = None
         self.abort_reason: str | None = None
         self.is_guarded = False
+        self._recent: deque[tuple[WorkerOutput, int]] = deque()  # Each with its size.
+        self._recent_bytes = self._lines_sent = 0
+
+    def report_to(self, listener: Connection) -> None:
+        if listener is not self.listener and not listener.closed:
+            self.listener = listener
+            for output, _ in self._recent:
+                listener.notify(output)
 
     def report_end(self, outcome: Exit) -> None:
         if outcome.cause == "lease ended" and self.abort_reason:
@@ -64,7 +75,13 @@ class _WorkerProcess:
         return theirs
 
     def _emit(self, stream: Stream, lines: list[str]) -> None:
-        self.listener.notify(WorkerOutput(self.lease.id, stream, lines))
+        output = WorkerOutput(self.lease.id, stream, lines, self._lines_sent)
+        self.listener.notify(output)
+        self._lines_sent += len(lines)
+        self._recent.append((output, size := sum(map(sys.getsizeof, [output, lines, *lines]))))
+        self._recent_bytes += size
+        while self._recent_bytes > RECENT_OUTPUT_BYTES and len(self._recent) > 1:
+            self._recent_bytes -= self._recent.popleft()[1]
 
     def _congested(self) -> bool:
         return not self.listener.closed and self.listener.unsent_bytes > MAX_UNSENT_OUTPUT_BYTES
@@ -195,7 +212,7 @@ class Workers:
             self._running[lease.id] = _WorkerProcess(lease, connection, request)
             self._tasks.spawn(self._run(self._running[lease.id]))
         worker = self._running[lease.id]
-        worker.listener = connection
+        worker.report_to(connection)
         return await worker.started
 
     async def _warm_up(self, _: Connection, request: WarmUp) -> None:

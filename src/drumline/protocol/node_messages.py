@@ -92,6 +92,7 @@ class StartWorker(Request[WorkerInfo], id=506):
     """Fork the lease's worker, waiting briefly for the lease to arrive. Raises `FencedError` without it.
 
     The worker's output and its end are sent as notices on this connection. Its end ends the lease.
+    If it is repeated on another connection, they go there, beginning with the recent output.
     """
 
     caller: Caller
@@ -126,6 +127,7 @@ class WorkerOutput(Request[None], id=510):
     lease: str
     stream: Literal["stdout", "stderr"]
     lines: list[str]
+    lines_before: int  # In both streams.
 
 
 # With "aborted", its gang's generation ended, and the detail says why.

@@ -43,13 +43,15 @@ LINES_KEPT, KEPT_LINE_LENGTH = 5, 200
 class WorkerLink:
     """One leased worker, seen from the program that holds its lease."""
 
-    def __init__(self, lease: Lease, node: NodeInfo, label: str, outlasts_resets: bool) -> None:
+    def __init__(
+        self, lease: Lease, node: NodeInfo, label: str, request: StartWorker, outlasts_resets: bool
+    ) -> None:
         self.lease, self.node, self.label, self.outlasts_resets = lease, node, label, outlasts_resets
         self.numbered, self.is_resuming = Numbered[Define | RunCalls](), False
         self.connection: Connection | None = None
         self.end: asyncio.Future[WorkerEnded] = asyncio.get_running_loop().create_future()
         self.is_end_confirmed = False  # By its node.
-        self.pid = 0
+        self.request, self.pid, self.lines_seen = request, 0, 0
         self.last_lines: list[tuple[float, str]] = []  # Of its output, each with the time when it came.
 
     def send(self, message: Define | RunCalls) -> None:
@@ -58,6 +60,12 @@ class WorkerLink:
             self.numbered.sending(message)
         if not self.is_resuming:
             self.connection.notify(message)
+
+    def take_output(self, output: WorkerOutput) -> tuple[int, list[str]]:
+        """How many lines are missing before it, and those of its own that are new."""
+        ahead = output.lines_before - self.lines_seen
+        self.lines_seen = max(self.lines_seen, output.lines_before + len(output.lines))
+        return max(ahead, 0), output.lines[max(-ahead, 0) :]
 
     def note_end(self, end: WorkerEnded, is_confirmed: bool) -> None:
         self.is_end_confirmed = is_confirmed
@@ -106,10 +114,11 @@ class WorkerLinks:
         if node is None:
             self.stop(lease)
             raise ActorDiedError(f"{label or 'a worker'} could not start: node {lease.node} is dead")
-        self._links[lease.id] = link = WorkerLink(lease, node, label, outlasts_resets)
+        request = StartWorker(self._cluster.caller, lease.id, preload, self.libraries)
+        self._links[lease.id] = link = WorkerLink(lease, node, label, request, outlasts_resets)
         try:
             with BackgroundTasks() as tasks:
-                either: list[asyncio.Future[Any]] = [tasks.spawn(self._start(link, preload)), link.end]
+                either: list[asyncio.Future[Any]] = [tasks.spawn(self._start(link)), link.end]
                 await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
             if link.connection is None or link.end.done():
                 await asyncio.shield(link.end)
@@ -164,12 +173,10 @@ class WorkerLinks:
         if links:
             await asyncio.wait([link.end for link in links], timeout=LAST_OUTPUT_TIMEOUT_S)
 
-    async def _start(self, link: WorkerLink, preload: Preload) -> None:
-        cluster, lease = self._cluster, link.lease
+    async def _start(self, link: WorkerLink) -> None:
+        lease, ask = link.lease, partial(self._nodes.call, link.lease.node, link.request)
         try:
-            started = await self._nodes.call(
-                lease.node, StartWorker(cluster.caller, lease.id, preload, self.libraries)
-            )
+            started = await outlasting_resets_async(ask, most=sys.maxsize if link.outlasts_resets else 0)
         except Error as error:
             return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
         try:
@@ -223,19 +230,19 @@ class WorkerLinks:
     def _on_node_reset(self, node_id: str) -> None:
         """Other workers' connections may have gone too, for which their work must not be blamed."""
         for link in [link for link in self._links.values() if link.node.id == node_id]:
-            if link.outlasts_resets and link.connection:
-                self._cluster.spawn(self._listen_again(link.lease))
+            if link.outlasts_resets:
+                self._cluster.spawn(self._listen_again(link))
             else:
                 self._lose(link.lease, "the link to its machine was reset")
 
-    async def _listen_again(self, lease: Lease) -> None:
+    async def _listen_again(self, link: WorkerLink) -> None:
         """A node sends a worker's output and end to whoever last asked to start it."""
         try:
-            await self._nodes.call(lease.node, StartWorker(self._cluster.caller, lease.id, PLAIN))
+            await self._nodes.call(link.lease.node, link.request)
         except ConnectionLostError:
             pass  # The next reset or the node's loss follows.
         except Error:
-            self._lose(lease, "it ended while its machine was out of reach")
+            self._lose(link.lease, "it ended while its machine was out of reach")
 
     async def _stop(self, lease: Lease) -> None:
         request = StopWorker(self._cluster.caller, lease.id)
@@ -262,14 +269,19 @@ class WorkerLinks:
             link.note_end(end, is_confirmed)
 
     def _on_output(self, _: Connection, output: WorkerOutput) -> None:
-        if output.lease in self.muted:
-            return
         link = self._links.get(output.lease)
+        lost, lines = link.take_output(output) if link else (0, output.lines)
+        if output.lease in self.muted or not lines:
+            return
+        if lost:
+            self._print(
+                "stderr", f"drumline: a reset connection lost {lost:,} of the lines that a worker printed"
+            )
         if link:
-            new = [(time.monotonic(), line[:KEPT_LINE_LENGTH]) for line in output.lines[-LINES_KEPT:]]
+            new = [(time.monotonic(), line[:KEPT_LINE_LENGTH]) for line in lines[-LINES_KEPT:]]
             link.last_lines = (link.last_lines + new)[-LINES_KEPT:]
         mark = f"[{link.label}] " if link and link.label else ""
-        self._print(output.stream, "\n".join(mark + line for line in output.lines))
+        self._print(output.stream, "\n".join(mark + line for line in lines))
 
     def _on_node_lost(self, node_id: str, why: str) -> None:
         for link in [link for link in self._links.values() if link.node.id == node_id]:

@@ -54,3 +54,11 @@ def test_work_goes_to_the_other_nodes(make_cluster, tmp_path, work, fault):
             assert work == "gang" or "its workers do not start" in trouble
         finally:
             node.terminate()
+
+
+def test_a_preloaded_library_may_wait_for_longer_than_a_start_may_stand_still(make_cluster):
+    cluster = make_cluster(up=False)
+    cluster.write("import subprocess; subprocess.run(['sleep', '6'])", "hook/compiles.py")
+    cluster.env["PYTHONPATH"] = str(cluster.write(HOOK.format(fault="pass"), "hook/sitecustomize.py").parent)
+    work = "dl.get(dl.remote(preload=['compiles'])(Model).remote().step.remote())"
+    cluster.up(nodes=1, slots=1).run(PROGRAM + work)

@@ -1,6 +1,7 @@
 """A paused machine's members and programs have ended before anything that replaces them can write."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
@@ -226,6 +227,18 @@ def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make
     zombie = int((cluster.work / "first").read_text())
     wait_for(lambda: (cluster.work / "saved").exists() or not is_running(zombie), "it to save or end")
     assert not (cluster.work / "saved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if no controller led")
+@pytest.mark.parametrize("how", ["with another node", "by refusals"])
+def test_a_program_that_is_cut_off_without_silence_has_ended_before_its_successor_runs(make_hosts, how):
+    _, node = start(cluster := make_hosts(), "program")
+    others = [each for each in cluster.machines if each != node]
+    side, harm = ([node], "reset") if how == "by refusals" else ([node, others.pop()], "all")
+    for sender, receiver in itertools.product(side[::-1], others):
+        cluster.cut(sender, receiver, harm)
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off node ends only its programs")

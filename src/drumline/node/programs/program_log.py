@@ -1,12 +1,14 @@
 """A submitted program's output, of which the newest part is kept. All of this blocks.
 
-A log is at most two files. The first has the log's name, and each later one adds its starting offset.
+A new file begins after `FILE_BYTES` or a gap, and an old one goes once more than that has followed it.
+The first has the log's name, and each later one adds its starting offset.
 """
 
 import contextlib
 import logging
 import os
 import select
+from collections import deque
 from pathlib import Path
 
 from drumline import durable
@@ -43,6 +45,7 @@ class Recorder:
 
     def __init__(self, path: Path) -> None:
         self.path, self._file_start, self._file_end = path, 0, 0
+        self._older: deque[range] = deque()  # The offsets in each earlier file.
         self.unwritten = _NOTHING  # Replaced as a whole, so any thread may read it.
 
     def record(self, pipe: int) -> None:
@@ -67,19 +70,25 @@ class Recorder:
             while (rest := self.unwritten).data:
                 if rest.offset != self._file_end or rest.offset - self._file_start >= FILE_BYTES:
                     self._begin_file(rest.offset)
-                room = self._file_start + FILE_BYTES - rest.offset
-                self._file_end += _append(_file(self.path, self._file_start), rest.data[:room])
+                data = rest.data[: self._file_start + FILE_BYTES - rest.offset]
+                self._trim(self._file_end - self._file_start + len(data))
+                self._file_end += _append(_file(self.path, self._file_start), data)
                 self.unwritten = _from(rest, self._file_end)
         except OSError as error:
             return error
         return None
 
     def _begin_file(self, offset: int) -> None:
-        if self._file_end == self._file_start:  # It got nothing, so the one before it is worth more.
+        if self._file_end == self._file_start:
             _file(self.path, self._file_start).unlink(missing_ok=True)
-        for start in sorted(_starts(self.path))[:-1]:
-            _file(self.path, start).unlink(missing_ok=True)
+        else:
+            self._older.append(range(self._file_start, self._file_end))
         self._file_start = self._file_end = offset
+
+    def _trim(self, newest_bytes: int) -> None:
+        while (older := self._older) and sum(map(len, older)) - len(older[0]) + newest_bytes > FILE_BYTES:
+            _file(self.path, older[0].start).unlink(missing_ok=True)
+            older.popleft()
 
 
 def read(path: Path, offset: int, unwritten: LogChunk = _NOTHING) -> LogChunk:
