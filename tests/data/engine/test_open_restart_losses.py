@@ -1,4 +1,4 @@
-"""Open bugs by which a program that starts again loses or doubles rows, or drops saved steps."""
+"""Ways in which a program that starts again may lose or double rows, or drop saved steps."""
 
 import pytest
 
@@ -21,7 +21,6 @@ dl.once("clean", lambda: write(read("out").filter(c("v") > 0), "out"))
 }
 
 
-@open_bug("it is not taken for the earlier write")
 @pytest.mark.parametrize("steps", TAKING.values(), ids=TAKING)
 def test_a_restart_does_not_replace_rows_whose_input_is_gone(shared_cluster, tmp_path, steps):
     arrive(tmp_path, a=[1])
@@ -35,7 +34,6 @@ new = sorted(map(str, HERE.glob("in/*")))
     assert 1 in rows_in(tmp_path)
 
 
-@open_bug("a task with another argument is taken for another task")
 def test_a_task_does_not_write_its_rows_again_under_a_new_id(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1])
     program = """import uuid

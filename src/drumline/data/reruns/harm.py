@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from drumline.data.io.storage import File
 from drumline.data.reruns import arrivals
@@ -35,14 +35,31 @@ class Harm:
         self._passed = [new, *(each.note for each in seen if not each.is_ahead)]
         self._outside = {form for each in self._passed for form in each.outside}
 
-    def check(self, in_folder: Iterable[Earlier]) -> None:
+    def check(self, in_folder: Sequence[Earlier]) -> None:
         if not self._new.completes:
             self._check_own_result()
             self._check_other_folder()
-        for each in in_folder:
-            if each.is_ahead and each.is_whole and not (self._overwrite and self._is_another_round(each)):
+            self._check_other_stamp()
+        for each in (each for each in in_folder if each.is_ahead and each.is_whole):
+            if not (self._overwrite and (self._is_another_round(each) or self._precedes(each, in_folder))):
                 self._check_can_be_made_again(each)
                 self._check_not_needed(each)
+            elif self._has_lost_its_input(each.note) and not _is_shared_by_rounds(in_folder):
+                self._check_can_be_made_again(each)
+
+    def _precedes(self, write: Earlier, in_folder: Sequence[Earlier]) -> bool:
+        """A round that no variable names is known by its request, if it repeats one before that write."""
+        new = self._new
+        before = (each.note for each in in_folder if each.is_ahead and each.number < write.number)
+        is_repeat = any((old.place, old.request) == (new.place, new.request) for old in before)
+        return is_repeat and write.note.place == new.place and not new.place.round.is_named
+
+    def _has_lost_its_input(self, old: WriteNote) -> bool:
+        """Whether its input has gone, which shows only on a disk."""
+        if old.place.step or not self._files or not all(os.path.isabs(each.path) for each in self._files):
+            return False
+        firsts = (each for each in self._history.origins(old) if each.tag not in self._origins)
+        return any(each.read and each.read.fate(self._files) == "gone" for each in firsts)
 
     def _check_own_result(self) -> None:
         """A write that reads its own folder has been compared with the earlier ones there."""
@@ -72,12 +89,20 @@ class Harm:
             is_there = _may_have_rows(old.folder) or (old.finished and not self._is_retry_of(each))
             is_edited = self._is_retry_of(each) and (old.above != new.above or not new.is_programs)
             if is_there and (is_stamped or (is_sure and not is_edited)):
-                raise ResumeError(
-                    f"write_parquet: this code is running again, and has already written to {old.folder} "
-                    "with this call. It now names another folder, so the rows would be there twice. Nothing "
-                    f"was written. {advice.keep_values()}. To go on now, retry with the first folder's name "
-                    "written into the script"
-                )
+                raise _written_elsewhere(old)
+
+    def _check_other_stamp(self) -> None:
+        """A new time or id may also have changed the query, and a task's arguments or a loop's variable."""
+        new = self._new
+        if not self._history.log.earlier or not fresh.is_new(new.folder):
+            return
+        alike = [each.note for each in self._history.calls_on_same_input(new, self._caller) if each.is_ahead]
+        if any(_is_like(old.folder, new.folder, self._scratch) for old in alike):
+            return
+        stamps = fresh.parts_of(new.folder)
+        for old in alike:
+            if _is_like(old.folder, new.folder, stamps) and _may_have_rows(old.folder):
+                raise _written_elsewhere(old)
 
     def _check_can_be_made_again(self, write: Earlier) -> None:
         may_be_mended = self._overwrite and self._is_retry_of(write)
@@ -132,6 +157,21 @@ class Harm:
             is_nested = all(one == other for one, other in zip(old.keys, new.keys, strict=False))
             return not (is_nested and self._is_retry_of(write))
         return old.round.is_surely_not(new.round)
+
+
+def _written_elsewhere(old: WriteNote) -> ResumeError:
+    return ResumeError(
+        f"write_parquet: this code is running again, and has already written to {old.folder} "
+        "with this call. It now names another folder, so the rows would be there twice. Nothing "
+        f"was written. {advice.keep_values()}. To go on now, retry with the first folder's name "
+        "written into the script"
+    )
+
+
+def _is_shared_by_rounds(in_folder: Sequence[Earlier]) -> bool:
+    """Whether one call has written there in two rounds. A new listing alone makes a round look new."""
+    places = {(each.note.folder, each.note.place) for each in in_folder}
+    return len(places) > len({(folder, place.lines) for folder, place in places})
 
 
 def _is_like(old: str, new: str, parts: list[str]) -> bool:

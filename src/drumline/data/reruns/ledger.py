@@ -145,6 +145,7 @@ class Ledger:
             call.note,
             place=place,
             keys=place.keys,
+            rows=history.rows_as_noted(call.note),
             other_files=digest_of(forms) if forms else "",
             input_forms=set(forms[:MOST_INPUTS]),
             sources=sorted(self.own_tags(call.reads.tags))[:MOST_INPUTS],

@@ -42,6 +42,15 @@ class WriteHistory:
         tags = dict.fromkeys(tag for key in _call_keys(note) for tag in self._by_call.get(key, ()))
         return [self.seen_by(caller, tag) for tag in tags]
 
+    def calls_on_same_input(self, note: WriteNote, caller: Caller) -> list[Earlier]:
+        """Those of its expression, in any round and with any values in its query."""
+        return [self.seen_by(caller, tag) for tag in self._by_call.get(_input_key(note), ())]
+
+    def rows_as_noted(self, new: WriteNote) -> str:
+        """Release 0.6.0 left columns of new times and ids out of `rows`, but not out of `order`."""
+        notes = (self.notes[tag][1] for tag in self.tags.get(new.folder, ()))
+        return new.rows and next((e.rows for e in notes if not e.exact and e.order == new.order), new.rows)
+
     def writers_ahead(self, reads: Reads, caller: Caller) -> list[Earlier]:
         writers = (self.seen_by(caller, tag) for tag in reads.tags if tag in self.notes)
         return [each for each in writers if each.is_ahead]
@@ -95,8 +104,12 @@ class WriteHistory:
     def _add(self, index: int, note: WriteNote) -> None:
         self.notes[note.tag] = index, note
         self.tags[note.folder].append(note.tag)
-        for key in _call_keys(note):
+        for key in *_call_keys(note), _input_key(note):
             self._by_call[key].append(note.tag)
+
+
+def _input_key(note: WriteNote) -> object:
+    return note.place.keys, note.place.step, note.place.lines, note.rows, note.other_files
 
 
 def _call_keys(note: WriteNote) -> list[object]:

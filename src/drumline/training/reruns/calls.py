@@ -42,6 +42,7 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.repeats import SUMMARISED_STEPS, Differs, Same, StepRecord
 from drumline.training.reruns import values
+from drumline.training.reruns.later_files import keeping_later_files
 from drumline.training.reruns.leftovers import leftovers_of
 from drumline.training.reruns.matching import Match, Matcher
 from drumline.training.reruns.notes import Call, CallNote, UsesNote
@@ -188,6 +189,9 @@ class _Call:
         self._tried_at, stack = time.time() - files.TICK_S, contextlib.ExitStack()
         await asyncio.to_thread(stack.enter_context, shelf_of(self._log).restoring(stored.uses.outputs))
         try:
+            if not stored.is_open and stored.note.ended_at:
+                later = keeping_later_files(stored.uses.outputs, stored.note.ended_at)
+                await asyncio.to_thread(stack.enter_context, later)
             verdict = await repeat_first_steps(self._session, spec, first, inputs)
         finally:
             await asyncio.to_thread(stack.close)
