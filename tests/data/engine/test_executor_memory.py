@@ -1,3 +1,5 @@
+import subprocess
+import sys
 import weakref
 
 import numpy as np
@@ -14,14 +16,26 @@ from drumline.data.planner.nested_aggregates import Rank, filtered_rows, mode_op
 c = pl.col
 
 
+FREEING = """
+import polars as pl
+from drumline import linux
+from drumline.data.operators import allocators
+
+columns = [pl.int_range(250_000, eager=True) * 2 for _ in range(50)]
+held = linux.anonymous_bytes()
+del columns
+allocators.return_polars_memory()
+print(held - linux.anonymous_bytes())
+"""
+
+
 def test_polars_gives_back_what_it_has_freed():
-    """Fails if a release of Polars hides its allocator, which would cost executors their bound."""
-    columns = [pl.int_range(250_000, eager=True) * 2 for _ in range(50)]
-    held = linux.anonymous_bytes()
-    del columns
-    allocators.return_polars_memory()
+    """Fails if a release of Polars hides its allocator, which would cost executors their bound.
+
+    It measures a process of its own, since this one has the heap and threads of earlier tests.
+    """
     assert allocators._mallctl is not None
-    assert held - linux.anonymous_bytes() > 64 * 2**20
+    assert int(subprocess.check_output([sys.executable, "-c", FREEING])) > 64 * 2**20
 
 
 def test_a_polars_that_does_not_name_its_allocator_is_left_alone(monkeypatch):
