@@ -9,6 +9,7 @@ import signal
 import socket
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import polars as pl
@@ -104,6 +105,12 @@ class Slurm:
 
         return wait_for(shown, f"job {job} to be {states}", 180)
 
+    def start_again(self, job):
+        """Slurm kills a job that starts in the second in which its last credential was revoked."""
+        revoked_by = int(time.time())
+        wait_for(lambda: time.time() > revoked_by + 1.1, "the next second")
+        self.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+
 
 @pytest.fixture
 def slurm(tmp_path):
@@ -158,7 +165,7 @@ def test_a_job_passes_on_its_code_and_goes_on_from_its_backup_when_it_is_requeue
     slurm.run("scontrol", "requeue", job)
     slurm.wait_for_state(job, "PENDING")
     assert not list((slurm.work / "scratch").iterdir())
-    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    slurm.start_again(job)
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
     assert "resumes from step 12, which is from the backup" in slurm.output(job)
     assert total in slurm.output(job)
@@ -223,7 +230,7 @@ def test_a_night_that_is_requeued_at_each_stage_gives_the_results_of_a_clean_one
                 wait_for(lambda: list(slurm.work.glob("backup/completed/r4.*.step4.*")), "a checkpoint")
             slurm.run("scontrol", "requeue", job)
             slurm.wait_for_state(job, "PENDING")
-            slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+            slurm.start_again(job)
         assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")
         scores.append(pl.read_parquet(slurm.work / day / "scores/*.parquet").sort("id"))
     assert scores[0].equals(scores[1]) and len(scores[0]) == 200

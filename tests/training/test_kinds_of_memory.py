@@ -215,9 +215,11 @@ def test_rows_that_ranks_write_to_one_file_outlast_a_restart_and_a_resume(path):
 
 def test_a_file_that_set_up_empties_cannot_be_put_together_from_several_ranks(path):
     def fit(gang):
-        ids = None if gang.rank else np.memmap(path, int, "w+", shape=160)
+        if not gang.rank:
+            ids = np.memmap(path, int, "w+", shape=160)
         gang.all_reduce(np.zeros(1))
-        ids = np.memmap(path, int) if gang.rank else ids
+        if gang.rank:  # It is never read, which would be a second ground for a refusal.
+            ids = np.memmap(path, int)
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):
                 crash_once_saved(gang, "emptied", 4)

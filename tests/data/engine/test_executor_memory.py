@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 import weakref
@@ -8,7 +9,6 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline import linux
 from drumline.data.operators import allocators, ranks, steps
 from drumline.data.operators.batching import rebatched, transform
 from drumline.data.planner.nested_aggregates import Rank, filtered_rows, mode_operand
@@ -32,10 +32,11 @@ print(held - linux.anonymous_bytes())
 def test_polars_gives_back_what_it_has_freed():
     """Fails if a release of Polars hides its allocator, which would cost executors their bound.
 
-    It measures a process of its own, since this one has the heap and threads of earlier tests.
+    The allocator's own timed purges are off, since a call passes over an arena that one of them is at.
     """
     assert allocators._mallctl is not None
-    assert int(subprocess.check_output([sys.executable, "-c", FREEING])) > 64 * 2**20
+    env = os.environ | {"_RJEM_MALLOC_CONF": "dirty_decay_ms:-1,muzzy_decay_ms:-1"}
+    assert int(subprocess.check_output([sys.executable, "-c", FREEING], env=env)) > 64 * 2**20
 
 
 def test_a_polars_that_does_not_name_its_allocator_is_left_alone(monkeypatch):
