@@ -407,13 +407,15 @@ def test_a_new_leader_calls_a_commit_saved_only_once_it_knows_two_holders(is_ask
     bench.restart_controller(reporting=["n0", "n2", "n3"])
     bench.send(messages.Attach(Caller("j1", 0), True), next(bench.numbers))
     bench.wait(11)
-    if is_asked_for:
-        assert saved_step(bench) == 2, "an earlier leader may have confirmed it"
+    asked = bench.send(messages.FindCheckpoint("nightly")) if is_asked_for else None
+    assert not (asked and asked.done)
     shown = bench.status().gangs[0]
     assert (saves(bench), shown.saved_step, shown.saving_step) == (["step 1, on n2, n3"], 1, 2)
     bench.nodes["n1"].is_slow = False
     bench.register("n1")
     assert (saves(bench)[1:], bench.status().gangs[0].saved_step) == (["step 2, on n0, n1"], 2)
+    bench.wait(1)
+    assert not asked or asked.result().artifact.step == 2, "an earlier leader may have confirmed it"
 
 
 def test_a_commit_that_is_given_out_with_one_holder_is_called_saved_once_it_has_two():
@@ -426,3 +428,16 @@ def test_a_commit_that_is_given_out_with_one_holder_is_called_saved_once_it_has_
     bench.nodes["n1"].is_slow = False
     bench.register("n1")
     assert saves(bench) == ["step 1, on n0, n1"]
+
+
+def test_a_commit_is_not_given_out_while_its_second_copy_is_on_its_way():
+    bench = with_an_unconfirmed_commit()
+    bench.catch_up("n0")
+    bench.nodes["n2"].is_slow = bench.nodes["n3"].is_slow = True
+    bench.kill("n1")
+    bench.wait(11)
+    asked = bench.send(messages.FindCheckpoint("r1"))
+    assert not asked.done and bench.status().gangs[0].saved_step == 1
+    bench.catch_up("n2"), bench.catch_up("n3")
+    bench.wait(1)
+    assert asked.done and bench.status().gangs[0].saved_step == saved_step(bench) == 2

@@ -96,7 +96,8 @@ class Confirming:
         if copies.recorded(record.id) != saved:  # Its holders count once its record is durable.
             raise NotYet
         if copies.holders(saved):
-            if copies.are_enough(self._membership.live) and copies.age_s(record.id) < NOTES_WAIT_S:
+            is_due = copies.age_s(record.id) < NOTES_WAIT_S or copies.is_being_copied(record.id)
+            if is_due and copies.are_enough(self._membership.live):
                 raise NotYet
             self._let_stand(record, saved)
         elif record.stands:

@@ -116,6 +116,14 @@ class Copies:
     def age_s(self, owner: str) -> float:
         return self._outbox.now - self._copy_sets[owner].kept_at
 
+    def is_being_copied(self, owner: str) -> bool:
+        """Whether a copy that may yet confirm it is under way, or about to be tried again."""
+        whole, now = self._copy_sets[owner], self._outbox.now
+        return self.age_s(owner) < ACKNOWLEDGE_TIMEOUT_S and any(
+            each.artifact.owner in self._copying or now < each.retry_at + RETRY_S
+            for each in (whole, *whole.volumes)
+        )
+
     def are_enough(self, nodes: Collection[str], for_program: bool = False) -> bool:
         live = self._membership.live
         return self._will_do({node: live[node].info for node in nodes if node in live}, for_program)
