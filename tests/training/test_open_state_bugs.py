@@ -71,24 +71,6 @@ def test_a_schedule_by_hand_ends_with_a_resized_run():
         assert train(lambda gang: fit(gang, 2), "by hand", 1, resume=True, changed=["workers"]) == [0]
 
 
-@known("a file that does not change again looks like another writer's input")
-def test_a_lost_steps_mark_in_a_mapped_file_does_not_skip_its_work(tmp_path):
-    np.save(tmp_path / "marks.npy", np.zeros(1))
-
-    def fit(gang):
-        marks, done = np.load(tmp_path / "marks.npy", mmap_mode="r+"), 0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "mapped", 4, at=6)
-                if gang.step == 5 and not marks[0]:
-                    done += 1
-                    marks[0] = 1
-        return done
-
-    with OR_STOPPED:
-        assert train(fit, "mapped", 1) == [1]
-
-
 @known("an epoch with no batch would report the saved one", raises=dl.ResumeError)
 def test_other_workers_are_not_refused_for_the_last_loss():
     def fit(gang, epochs):

@@ -1,0 +1,146 @@
+"""A restarted loop may write to a mapped file again, but never reads what lost steps left in it."""
+
+import os
+import types
+
+import numpy as np
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+from tests.training.test_kinds_of_memory import tensor, train
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+@pytest.fixture
+def path(tmp_path):
+    np.save(tmp_path / "cells.npy", np.zeros(160))
+    return tmp_path / "cells.npy"
+
+
+def in_a_child(cells):
+    if not (child := os.fork()):
+        os._exit(int(cells[0]))
+    return os.waitpid(child, 0)[1]
+
+
+READS = {
+    "an index": lambda cells: cells[0],
+    "a plain view": lambda cells: np.asarray(cells).sum(),
+    "a buffer": lambda cells: memoryview(cells)[0],
+    "a tensor": lambda cells: tensor(cells).sum(),
+    "a child": in_a_child,
+}
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("way", READS)
+def test_a_lost_steps_mark_does_not_skip_its_work(path, way):
+    def fit(gang):
+        marks = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, way, 4, at=6)
+                if gang.step == 5 and not READS[way](marks):
+                    marks[0] = 1
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.marks.* mapped"):
+        train(fit, way)
+
+
+def store(holder, ids, value):
+    holder.cells[::-1][ids] = value
+    holder.cells.flush()
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_results_may_be_written_by_a_helper_and_read_once_they_are_all_written_again(path, is_saved):
+    name = f"results {is_saved}"
+
+    def fit(gang):
+        holder, sums = types.SimpleNamespace(cells=np.load(path, mmap_mode="r+")), []
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(10):
+                if (gang.generation, gang.step, is_saved) == (0, 2, False):
+                    os._exit(1)
+                crash_once_saved(gang, name, 4, at=6)
+                store(holder, batch["id"], epoch.index + 1)
+            sums.append(float(holder.cells.sum()))
+        return sums, float(holder.cells.mean())
+
+    result = train(fit, name, 2)
+    assert (result.generations, result.values) == (2, [([160, 320], 2)] * 2)
+
+
+@pytest.mark.xfail(strict=True)
+def test_results_of_a_later_lost_epoch_are_not_read(path):
+    def fit(gang):
+        cells, sums = np.load(path, mmap_mode="r+"), []
+        for epoch in gang.epochs(2):
+            for _ in epoch.batches(16):
+                crash_once_saved(gang, "later", 4, at=7)
+                cells[epoch.index] = 1
+            sums.append(float(cells.sum()))
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.cells.* mapped"):
+        train(fit, "later")
+
+
+def test_what_the_lost_code_below_the_loop_did_is_not_done_twice(path):
+    def fit(gang):
+        cells = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(16):
+                cells[batch["id"]] = 8
+        cells /= 2
+        crash_once_saved(gang, "below", 4, at=5)
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.cells.* mapped"):
+        train(fit, "below")
+
+
+def test_an_input_may_be_read_after_a_loss_before_any_checkpoint(path):
+    def fit(gang):
+        cells, total = np.load(path, mmap_mode="r+"), 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if (gang.generation, gang.step) == (0, 2):
+                    os._exit(1)
+                total += 1 + cells[0]
+        return total
+
+    assert train(fit, "early").values == [8]
+
+
+@pytest.mark.xfail(strict=True)
+def test_another_writers_update_is_kept_and_a_resume_may_name_it(path):
+    def fit(gang):
+        prices, total = np.load(path, mmap_mode="r+"), 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if gang.step == 6 and not prices[2]:
+                    prices[2] = 7
+                    crash_once_saved(gang, "input", 4, at=6)
+                total += 1 + prices[0]
+        return total
+
+    with pytest.raises(dl.ResumeError, match=r"changed=\['fit.prices'\]"):
+        train(fit, "input")
+    assert train(fit, "input", resume=True, changed=["fit.prices"]).values == [8]
+    assert np.load(path)[2] == 7
+
+
+@pytest.mark.xfail(strict=True)
+def test_results_that_set_up_has_wiped_again_stop_the_run(path):
+    def fit(gang):
+        cells = np.load(path, mmap_mode="r+")
+        cells[:] = np.nan
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                crash_once_saved(gang, "wiped", 4, at=6)
+                cells[batch["id"]] = 1
+
+    with pytest.raises(dl.ResumeError, match=r"set-up has written to .*fit\.cells"):
+        train(fit, "wiped")
