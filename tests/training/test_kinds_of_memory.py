@@ -183,21 +183,6 @@ def test_a_tracked_module_may_have_a_read_only_part(path):
     assert train(fit, "module").values == [66]
 
 
-def test_a_restart_keeps_what_another_writer_put_in_a_mapped_input(path):
-    def fit(gang):
-        prices, total = np.load(path, mmap_mode="r+"), 0.0
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                if (gang.generation, gang.step) == (0, 6):
-                    prices[2] = 7
-                crash_once_saved(gang, "input", 4, at=6)
-                total += prices[0, 1]
-        return total
-
-    assert train(fit, "input").values == [8]
-    assert (np.load(path)[2] == 7).all()
-
-
 def test_rows_that_ranks_write_to_one_file_outlast_a_restart_and_a_resume(path):
     np.save(path, np.full(160, -1))
 

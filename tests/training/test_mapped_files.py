@@ -34,7 +34,6 @@ READS = {
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("way", READS)
 def test_a_lost_steps_mark_does_not_skip_its_work(path, way):
     def fit(gang):
@@ -54,7 +53,6 @@ def store(holder, ids, value):
     holder.cells.flush()
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_saved", [True, False])
 def test_results_may_be_written_by_a_helper_and_read_once_they_are_all_written_again(path, is_saved):
     name = f"results {is_saved}"
@@ -74,7 +72,6 @@ def test_results_may_be_written_by_a_helper_and_read_once_they_are_all_written_a
     assert (result.generations, result.values) == (2, [([160, 320], 2)] * 2)
 
 
-@pytest.mark.xfail(strict=True)
 def test_results_of_a_later_lost_epoch_are_not_read(path):
     def fit(gang):
         cells, sums = np.load(path, mmap_mode="r+"), []
@@ -114,7 +111,6 @@ def test_an_input_may_be_read_after_a_loss_before_any_checkpoint(path):
     assert train(fit, "early").values == [8]
 
 
-@pytest.mark.xfail(strict=True)
 def test_another_writers_update_is_kept_and_a_resume_may_name_it(path):
     def fit(gang):
         prices, total = np.load(path, mmap_mode="r+"), 0
@@ -132,7 +128,6 @@ def test_another_writers_update_is_kept_and_a_resume_may_name_it(path):
     assert np.load(path)[2] == 7
 
 
-@pytest.mark.xfail(strict=True)
 def test_results_that_set_up_has_wiped_again_stop_the_run(path):
     def fit(gang):
         cells = np.load(path, mmap_mode="r+")

@@ -6,7 +6,7 @@ A checkpoint cannot know a file that was begun after it, and one rank may read w
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic, time_ns
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from drumline import linux
 MOST_NOTES = 4096
 _ENDING_S = 1  # Members outlive their run by a moment.
 Span = tuple[int, int]  # In nanoseconds since 1970.
+Place = tuple[int, ...]  # An epoch, a part of its code, and a step.
 
 
 class Note(NamedTuple):
@@ -52,6 +53,9 @@ class _Run:
     wrong: dict[str, tuple[int, int]] = field(
         default_factory=dict
     )  # Time of change and size, until repaired.
+    mapped: dict[int, Sequence[object]] = field(default_factory=dict)  # By rank: its first sound contents.
+    reached: Place = ()  # No member with a mapped file has come further.
+    lost_at: Place = ()  # The same, of earlier generations.
     generation: int = -1
     splices: dict[str, dict[int, Splice]] = field(default_factory=dict)  # Of that one, by name and rank.
 
@@ -83,6 +87,7 @@ def begin_generation(run: str) -> None:
         if (known := _runs[run]).loops:
             known.lost.append((known.loops, time_ns()))
             known.loops = {}
+        known.lost_at = known.reached
 
 
 def begin_loop(run: str, rank: int, at_ns: int) -> list[Span]:
@@ -90,6 +95,25 @@ def begin_loop(run: str, rank: int, at_ns: int) -> list[Span]:
     with _lock:
         (known := _runs[run]).loops.setdefault(rank, at_ns)
         return known.lives + [(loops.get(rank) or min(loops.values()), end) for loops, end in known.lost]
+
+
+def mapped(run: str, rank: int) -> tuple[Sequence[object] | None, Place, list[Span]]:
+    """What that rank first found, how far lost steps came, and when they may have run."""
+    with _lock:
+        known = _runs[run]
+        own = [(known.began_ns or 0, time_ns())] if known.lost_at else []
+        return known.mapped.get(rank), known.lost_at, known.lives + own
+
+
+def begin_mapped(run: str, rank: int, contents: Sequence[object], lost_at: Place) -> None:
+    reach(run, lost_at)
+    with _lock:
+        _runs[run].mapped.setdefault(rank, contents)
+
+
+def reach(run: str, place: Place) -> None:
+    with _lock:
+        _runs[run].reached = max(_runs[run].reached, place)
 
 
 def is_noted(run: str, name: str) -> bool:
@@ -107,7 +131,7 @@ def end(run: str) -> None:
     with _lock:
         if known := _runs.get(run):
             known.ended, known.notes, known.splices, known.wrong = monotonic(), [], {}, {}
-            known.loops, known.lost = {}, []
+            known.loops, known.lost, known.mapped, known.reached = {}, [], {}, ()
 
 
 def notes_since(run: str, step: int) -> list[Note]:

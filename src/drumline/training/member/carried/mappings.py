@@ -14,6 +14,7 @@ class MappedFile(NamedTuple):
     path: str
     inode: int
     is_writable: bool
+    pages: range  # The mapping's addresses.
 
 
 emptied: set[str] = set()  # The files that set-up has made or emptied. They hold nothing of the user's.
@@ -32,6 +33,11 @@ def file_of(array: Any) -> MappedFile | None:
 
 def writable_file_of(array: Any) -> MappedFile | None:
     return file if (file := file_of(array)) and file.is_writable else None
+
+
+def writable_files() -> list[MappedFile]:
+    found = map(_mapping_in, Path("/proc/self/maps").read_bytes().splitlines())
+    return [file for file in found if file and file.is_writable]
 
 
 def emptied_file_of(array: Any) -> MappedFile | None:
@@ -68,11 +74,17 @@ def _file_at(address: int) -> MappedFile | None:
 
 
 def _mapping_at(address: int) -> MappedFile | None:
+    return _mapping_in(line) if (line := _line_for(address)) else None
+
+
+def _mapping_in(line: bytes) -> MappedFile | None:
     """None if it is private and writable."""
-    if not (line := _line_for(address)):
+    span, rights, _, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
+    if "w" in rights and "p" in rights:
         return None
-    _, rights, _, _, inode, *path = os.fsdecode(line).split(maxsplit=5)
-    return None if "w" in rights and "p" in rights else MappedFile("".join(path), int(inode), "w" in rights)
+    return MappedFile(
+        "".join(path), int(inode), "w" in rights, range(*(int(at, 16) for at in span.split("-")))
+    )
 
 
 def _line_for(address: int) -> bytes | None:

@@ -1,4 +1,4 @@
-"""Reads of a mapping cannot be watched, but a function's bytecode can show that it makes none."""
+"""A function's bytecode can prove that it never reads an array, which then needs no digest and no watch."""
 
 import dis
 from types import CodeType

@@ -58,8 +58,6 @@ class SetUpCheck:
         self._is_resumed = bool(resumption and resumption.saved.artifact.owner != launch.sender.run)
         self._is_resized = bool(resumption and resumption.is_resized)
         self._saved = resumption.state if resumption else None
-        is_unfinished = bool(resumption and not resumption.saved.artifact.final)
-        self._follows_a_loss = not self._is_replica and (is_unfinished or launch.sender.generation > 0)
         self._first: dict[str, Any] = {}
         if self._saved and self._saved.made:
             self._first = unpack(self._saved.made, tracker.saved_blobs)
@@ -148,8 +146,6 @@ class SetUpCheck:
         for pair in self._lost:
             if node := self._tracker.carrier.baseline.nodes.get(id(self._now.array_at(pair.now))):
                 node.copy = None
-        if self._follows_a_loss:
-            self._tracker.mapped.after_loss()
 
     def after_restore(self, is_last: bool) -> None:
         """The last restore is that of the checkpoint's step. Then this is a collective call."""
