@@ -191,18 +191,38 @@ def test_a_job_goes_on_from_s3_under_another_number_and_token(make_cluster, s3_s
     assert results[0] == results[1] and results[0].startswith("has [30] 2 ")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says how long a log was")
-def test_a_new_cluster_notices_that_a_log_has_lost_its_last_file(cluster):
-    begin(cluster, b"a", b"b")
-    del cluster.backup.logs[max(cluster.backup.logs)]
-    with pytest.raises(Error):
-        begin(Cluster(cluster.backup))
+@pytest.mark.xfail(raises=AssertionError, reason="nothing says how long a log was")
+@pytest.mark.parametrize("count", [1, 2, *range(MOST_PARTS // 2 - 3, MOST_PARTS // 2 + 1)])
+def test_a_log_that_has_lost_any_one_file_gives_all_its_notes_or_is_refused(cluster, count):
+    begin(cluster, *(written := [b"%d" % number for number in range(count)]))
+    whole = dict(cluster.backup.logs)
+    for lost in {*list(whole)[:3], *list(whole)[-3:]}:
+        cluster.backup.logs = {path: data for path, data in whole.items() if path != lost}
+        try:
+            assert notes(begin(Cluster(cluster.backup))) == written
+        except Error as error:
+            assert "has lost a file" in str(error)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cluster learns of a taken key at its next note"
-)
-def test_a_job_ends_when_another_cluster_takes_its_key(cluster):
-    begin(cluster), begin(Cluster(cluster.backup))
-    cluster.wait(10)
-    assert cluster.status().jobs[0].state != "running"
+@pytest.mark.xfail(raises=AssertionError, reason="a cluster learns of a taken key at its next note")
+def test_a_job_has_ended_before_another_cluster_goes_on_with_its_key(cluster):
+    begin(cluster, b"a")
+    taken = (other := Cluster(cluster.backup)).submit(key="night")
+    for _ in range(60):
+        assert not taken.done or cluster.status().jobs[0].state != "running"
+        other.work(), other.wait(0.5), cluster.wait(0.5)
+    assert taken.done and notes(begin(other)) == [b"a"]
+
+
+def test_the_key_of_a_job_that_has_ended_is_taken_at_once(cluster):
+    program = begin(cluster, b"a")
+    program.call(CancelJob(program.caller.job)), cluster.wait(0.1)
+    other = Cluster(cluster.backup)
+    assert other.answer(other.submit(key="night"))
+
+
+def test_a_job_that_records_nothing_writes_nothing(cluster):
+    begin(cluster, b"a"), cluster.wait(1)
+    before = dict(cluster.backup.logs)
+    cluster.wait(30)
+    assert cluster.backup.logs == before and cluster.status().jobs[0].state == "running"
