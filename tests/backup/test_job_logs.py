@@ -3,7 +3,7 @@
 import pytest
 
 from drumline.control.backup.failures import PATIENCE_S
-from drumline.control.backup.job_logs import MOST_PARTS
+from drumline.control.backup.job_logs import HANDOVER_S, MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.backup_messages import BeginOnce
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
@@ -19,9 +19,17 @@ def cluster():
     return Cluster(Backup())
 
 
+def submit(cluster, **options):
+    answer = cluster.submit(key="night", **options)
+    cluster.work(), cluster.wait(0.1), cluster.work(), cluster.wait(0.1)
+    if not answer.done:
+        cluster.wait(HANDOVER_S)
+    return cluster.answer(answer)
+
+
 def begin(cluster, *notes):
     """Another submit of a running job only follows it."""
-    cluster.answer(cluster.submit(key="night"))
+    submit(cluster)
     program = cluster.submitted(key="night")
     for index, note in enumerate(notes):
         program.call(NoteCall(program.caller, index, note))
@@ -120,7 +128,7 @@ def test_a_log_needs_its_token_and_its_program(cluster):
     with pytest.raises(Error, match="other arguments"):
         new.answer(new.submit(["tuesday"], key="night", old_secret=log_secret(cluster.token)))
     first.call(NoteCall(first.caller, 1, b"it goes on"))
-    new.answer(new.submit(key="night", old_secret=log_secret(cluster.token)))
+    submit(new, old_secret=log_secret(cluster.token))
     assert notes(begin(new)) == [b"a secret", b"it goes on"]
 
 
@@ -191,7 +199,6 @@ def test_a_job_goes_on_from_s3_under_another_number_and_token(make_cluster, s3_s
     assert results[0] == results[1] and results[0].startswith("has [30] 2 ")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing says how long a log was")
 @pytest.mark.parametrize("count", [1, 2, *range(MOST_PARTS // 2 - 3, MOST_PARTS // 2 + 1)])
 def test_a_log_that_has_lost_any_one_file_gives_all_its_notes_or_is_refused(cluster, count):
     begin(cluster, *(written := [b"%d" % number for number in range(count)]))
@@ -204,7 +211,6 @@ def test_a_log_that_has_lost_any_one_file_gives_all_its_notes_or_is_refused(clus
             assert "has lost a file" in str(error)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a cluster learns of a taken key at its next note")
 def test_a_job_has_ended_before_another_cluster_goes_on_with_its_key(cluster):
     begin(cluster, b"a")
     taken = (other := Cluster(cluster.backup)).submit(key="night")

@@ -274,7 +274,6 @@ def test_checkpoints_that_the_backup_lacks_stay_and_can_be_salvaged(slurm):
     assert "Wrote step 10" in slurm.run(*command.split(), "--run=r1", "--to=model.npz")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a sync without a backup succeeds")
 def test_without_a_backup_a_named_model_stays_and_an_unnamed_one_goes(slurm):
     (slurm.work / "unnamed.py").write_text(HELD.replace('name="model", ', ""))
     assert "ExitCode=0:0" in slurm.wait_for_state(slurm.batch("unnamed.py"), "FAILED", "COMPLETED")
@@ -286,7 +285,6 @@ def test_without_a_backup_a_named_model_stays_and_an_unnamed_one_goes(slurm):
     assert "Wrote step 10" in slurm.run(*commands[0].split(), "--run=r1", "--to=model.npz")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the backup keeps two runs of a name")
 def test_a_finished_run_that_newer_ones_pushed_out_of_the_backup_stays(slurm):
     (slurm.work / "one.py").write_text(HELD)
     (slurm.work / "sweep.py").write_text(HELD.replace("dl.train(", "for _ in range(3): dl.train("))

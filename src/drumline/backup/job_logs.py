@@ -7,7 +7,9 @@ from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
+    CheckKey,
     KeyFound,
+    KeyKept,
     KeyLost,
     LogOrder,
     LogOutcome,
@@ -30,6 +32,9 @@ class LogFiles:
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
         self._check_id(order)  # Or it would write below a mount that has gone.
+        if isinstance(order, CheckKey):
+            newest = max(self._files(order), default=None)
+            return KeyLost() if newest and newest.cluster != order.cluster else KeyKept()
         outcome = self._take(order) if isinstance(order, TakeKey) else self._write(order)
         self._check_id(order)
         return outcome
@@ -87,15 +92,21 @@ class LogFiles:
             file = last._replace(number=last.number + 1, runs=order.runs)
         else:
             return LogWritten({})
-        sealed = self._seal.encrypt(msgspec.msgpack.encode(order.changes))
-        self._place.write(file.path(order.key), sealed)
+        # A part without changes comes last, so that the loss of any part with changes leaves a gap.
+        added = self._add(order, file, order.changes)
+        added |= self._add(order, file._replace(number=file.number + 1), {})
         if _is_passed(order, after := self._files(order)):
             return KeyLost()
-        if (written := _names(_chain(after))) != order.files | {file.name: len(sealed)}:
+        if (written := _names(_chain(after))) != order.files | added:
             return LogWritten({})
         for old in (each for each in before if each.name not in written):
             self._place.delete(old.path(order.key))
         return LogWritten(written)
+
+    def _add(self, order: WriteLog, file: LogFile, changes: dict[str, bytes | None]) -> dict[str, int]:
+        sealed = self._seal.encrypt(msgspec.msgpack.encode(changes))
+        self._place.write(file.path(order.key), sealed)
+        return {file.name: len(sealed)}
 
     def _files(self, order: LogOrder) -> dict[LogFile, int]:
         sizes = self._place.sizes(f"jobs/{order.key}")

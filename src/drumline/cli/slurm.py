@@ -39,7 +39,7 @@ from drumline.rpc.sockets import split_address
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 
 JOIN_S, STOP_S, POLL_S = 300.0, 60.0, 0.2
-_MAY_REMOVE = b"the checkpoints may go\n"  # The last word to each node, unless the backup may lack one.
+_MAY_REMOVE = b"the checkpoints may go\n"  # The last word to each node, if no named run needs them.
 # They describe the nodes' own step, and libraries would take them for the program's rank.
 _OF_STEP = re.compile(
     r"SLURM_(PROCID|LOCALID|NODEID|GTIDS|NPROCS|NTASKS.*|TASKS_PER_NODE|TASK_PID|STEP.*|CPU_BIND.*|SRUN_COMM_.*)"
@@ -105,15 +105,31 @@ def slurm(
         note(f"drumline: {counted(count, 'node')} joined the controller at {address}")
         code = children.run([*_DRUMLINE, "submit", *words], keep_controller)
         try:
-            sync_backup(None, holds_saves=True)
+            at_risk = _sync()
         except Error as error:
             print_error(error)
             code = code or 1
         else:
-            with contextlib.suppress(BrokenPipeError):
-                assert nodes.stdin
-                os.write(nodes.stdin.fileno(), _MAY_REMOVE)
+            if at_risk:
+                why = "the backup keeps only each name's newest runs" if place else "there is no --backup"
+                note(f"drumline: only the nodes hold {', '.join(at_risk)}, since {why}")
+            else:
+                with contextlib.suppress(BrokenPipeError):
+                    assert nodes.stdin
+                    os.write(nodes.stdin.fileno(), _MAY_REMOVE)
     raise typer.Exit(code)
+
+
+def _sync() -> list[str]:
+    """Brings any backup up to date, and returns the job's named runs that it does not keep."""
+    has_backup = sync_backup(None, holds_saves=True)
+    backup = ask(None, CheckBackup(), BACKUP_TIMEOUT_S) if has_backup else None
+    return [
+        f"{run.run} ({run.name!r})"
+        for run in ask(None, GetStatus()).gangs
+        if run.name and (run.saved_step, run.saving_step) != (None, None)
+        if not backup or backup.runs is None or run.run in backup.left_out
+    ]
 
 
 def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = None) -> None:
@@ -215,8 +231,8 @@ def _temporary(
             note(f"drumline: the files saved in the program's copy are now in {host}:{kept}")
         if any(node.glob(f"{CHECKPOINT_FOLDER}/*.bundle")) and not may_lose_checkpoints():
             note(
-                f"drumline: {host}:{folder} is kept, since the backup may lack its checkpoints. To recover "
-                f"them, run this there: drumline checkpoints salvage {shlex.quote(str(node))}"
+                f"drumline: {host}:{folder} is kept, since it may have a checkpoint's only copies. To "
+                f"recover them, run this there: drumline checkpoints salvage {shlex.quote(str(node))}"
             )
         elif not is_cleared:
             note(f"drumline: {host}:{folder} is kept, since it has files saved in the program's copy")

@@ -175,6 +175,7 @@ class BackupState(Struct, frozen=True):
     place: str
     runs: int | None  # None if it has not been read yet.
     notes: list[str]  # For the operator.
+    left_out: list[str] = []  # Named runs of this cluster's jobs that it does not keep, for newer ones.
 
 
 class CheckBackup(Request[BackupState | None], id=1507):

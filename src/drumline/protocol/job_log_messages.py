@@ -24,6 +24,10 @@ class TakeKey(_LogOrder):
     old_secret: bytes = b""
 
 
+class CheckKey(_LogOrder):
+    """See whether another cluster has claimed it."""
+
+
 class WriteLog(_LogOrder):
     term: int
     runs: int  # The cluster's count, so that no later one gives out an id that the log may hold.
@@ -48,9 +52,13 @@ class KeyLost(Struct, tag=True):
     """Another cluster has taken it."""
 
 
+class KeyKept(Struct, tag=True):
+    pass
+
+
 class LogFailed(Struct, tag=True):
     problem: str
 
 
-LogOrder = TakeKey | WriteLog
-LogOutcome = KeyFound | LogWritten | KeyLost | LogFailed
+LogOrder = TakeKey | CheckKey | WriteLog
+LogOutcome = KeyFound | LogWritten | KeyLost | KeyKept | LogFailed

@@ -130,6 +130,11 @@ class Backups:
         going_on = {id for id, job in self._state.jobs.all.items() if job.record.has_open_key}
         return {name: wanted_of(runs, going_on) for name, runs in by_name(self._runs.all).items()}
 
+    def left_out(self) -> list[str]:
+        kept = {record.id for records in self.wanted().values() for record in records}
+        saved = (gang.record for gang in self._runs.all.values() if gang.owns_checkpoint)
+        return [each.id for each in saved if each.name and each.job != NO_JOB and each.id not in kept]
+
     def hurry(self, run: str) -> None:
         """Copy a running run's newest checkpoint without waiting for its turn."""
         self._copied_at.pop(run, None)

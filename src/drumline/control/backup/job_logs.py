@@ -10,12 +10,13 @@ from drumline.control.backup.backups import Backups
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
 from drumline.control.effects import NotYet, RequestId
 from drumline.control.keys import digests_of
-from drumline.control.schema import FORMAT_VERSION, JobRecord, Record
+from drumline.control.schema import FORMAT_VERSION, JobRecord, Record, load
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import LogOrderDone
 from drumline.protocol.control_messages import Submit
 from drumline.protocol.job_log_messages import (
+    CheckKey,
     KeyFound,
     KeyLost,
     LogFailed,
@@ -29,6 +30,8 @@ from drumline.protocol.types import Caller
 
 LOGS = "logs of jobs"
 MOST_PARTS = 100  # Then the log is written anew, as one.
+CHECK_S = 2.0  # How often a running job's key is looked at.
+HANDOVER_S = 10.0  # For another cluster to notice a claim, and to end its job's processes.
 _ABANDONED_S = 1.0  # A held request is asked again at every tick.
 
 
@@ -42,6 +45,7 @@ class _Log:
     listings: int = 0  # How many there had been when it was last written.
     confirmed: int = 0  # These two are numbers of orders.
     wanted: int = 0
+    checked_at: float = 0
     is_lost: bool = False
 
 
@@ -51,6 +55,7 @@ class _Taking:
     began_at: float
     asked_at: float
     found: KeyFound | None = None
+    due_at: float = 0
 
 
 class JobLogs:
@@ -145,14 +150,18 @@ class JobLogs:
         if not view or view.claim.absence or backups.refusal or not backups.failures.may_try(LOGS):
             raise NotYet
         order: LogOrder
-        if key := next((key for key, each in self._takings.items() if each.found is None), None):
+        untaken = (key for key, each in self._takings.items() if each.found is None)
+        if key := next((key for key in untaken if self._takings[key].due_at <= self._outbox.now), None):
             order = self._order_to_take(view.listing.id, key, self._takings[key])
         elif due := min(self._due(), key=lambda e: (e[0].state != "running", e[1].confirmed), default=None):
             order = self._order_to_write(view.listing.id, *due)
+        elif due := min(self._unchecked(), key=lambda each: each[1].checked_at, default=None):
+            order = self._order_to_check(view.listing.id, *due)
         else:
             raise NotYet
         self._orders += 1
-        self._outbox.confirm_term()
+        if not isinstance(order, CheckKey):
+            self._outbox.confirm_term()
         return order
 
     def order_done(self, request: LogOrderDone) -> None:
@@ -168,19 +177,34 @@ class JobLogs:
     def _order_to_take(self, backup_id: str, key: str, taking: _Taking) -> TakeKey:
         def take_in(outcome: LogOutcome) -> None:
             assert isinstance(outcome, KeyFound)
-            taking.found = outcome
+            may_run = any(job.state == "running" for job in load(outcome.records, JobRecord))
+            if may_run and not outcome.is_own and not taking.due_at:  # It may also finish meanwhile.
+                taking.due_at = self._outbox.now + HANDOVER_S
+            else:
+                taking.found = outcome
 
         self._pending, request = (self._outbox.now, take_in), taking.request
         return TakeKey(
             backup_id, self._state.cluster.id, *digests_of(key, request.program), request.old_secret
         )
 
+    def _order_to_check(self, backup_id: str, job: JobRecord, log: _Log) -> CheckKey:
+        def take_in(outcome: LogOutcome) -> None:
+            if isinstance(outcome, KeyLost):
+                self._give_up(job, log)
+
+        self._pending, log.checked_at = (self._outbox.now, take_in), self._outbox.now
+        return CheckKey(backup_id, self._state.cluster.id, *_digests(job))
+
+    def _give_up(self, job: JobRecord, log: _Log) -> None:
+        log.is_lost = True
+        if (running := self._state.jobs.running.get(job.id)) and running.record is job:
+            self._state.jobs.end(running, "failed", "another cluster has taken over its key")
+
     def _order_to_write(self, backup_id: str, job: JobRecord, log: _Log) -> WriteLog:
         def take_in(outcome: LogOutcome) -> None:
             if isinstance(outcome, KeyLost):
-                log.is_lost = True
-                if (running := self._state.jobs.running.get(job.id)) and running.record is job:
-                    self._state.jobs.end(running, "failed", "another cluster has taken over its key")
+                self._give_up(job, log)
             elif isinstance(outcome, LogWritten) and outcome.files:
                 log.files, log.outline, log.confirmed, log.listings = outcome.files, outline, number, listings
                 log.records = records if job.state == "running" else {}
@@ -212,6 +236,11 @@ class JobLogs:
             is_damaged = log.listings < self._backups.listings and not log.files.items() <= listed.items()
             if is_damaged or log.wanted > log.confirmed or log.outline != self._outline(job):
                 yield job, log
+
+    def _unchecked(self) -> Iterator[tuple[JobRecord, _Log]]:
+        for id, job in self._state.jobs.running.items():
+            if (log := self._logs.get(id)) and log.files and self._outbox.now >= log.checked_at + CHECK_S:
+                yield job.record, log
 
     def _outline(self, job: JobRecord) -> object:
         """What a retry needs of the records that change without a note."""

@@ -210,7 +210,7 @@ class BackupService:
             notes.append(
                 f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."
             )
-        return BackupState(record.place, len(view.contents.whole), notes)
+        return BackupState(record.place, len(view.contents.whole), notes, self._backups.left_out())
 
     def _restore(self, record: RunRecord) -> None:
         lacks_history = record.restored and not record.restored.was_fetched and self._backups.holds(record)
