@@ -89,6 +89,17 @@ def test_down_fails_if_no_leader_could_look_at_the_backup(make_cluster, tmp_path
     assert not is_running(cluster.pid("n0"))
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="nothing says that the last stop confirmed the backup")
+def test_down_of_a_stopped_cluster_succeeds_only_if_its_stop_confirmed_the_backup(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
+    cluster.cli("down"), cluster.cli("down"), cluster.cli("up")
+    cluster.kill("c0", "n0")
+    for _ in "after the crash", "after a down that failed":
+        done = cluster.cli("down", check=False)
+        assert done.returncode == 1 and "the backup may lack" in done.stderr
+    cluster.cli("up"), cluster.cli("down"), cluster.cli("down")
+
+
 def test_a_leader_that_stops_without_its_backup_exits_with_1(make_cluster, tmp_path):
     c, (address,) = make_cluster(up=False), ports.choose_addresses(1)
     c.env |= {"DRUMLINE_TOKEN": "a made-up token that is long enough", "DRUMLINE_ADDRESS": address}

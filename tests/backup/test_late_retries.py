@@ -1,0 +1,73 @@
+"""A night is retried after the next one, when the model that it started from has gone."""
+
+import pytest
+
+from tests.support.waiting import wait_for
+
+NIGHT = """
+    import os, sys
+    import numpy as np
+    import drumline as dl
+
+    night = int(sys.argv[1])
+
+    def fit(gang):
+        gang.track(seen=(seen := np.zeros(3)))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(5):
+                seen[night] += len(batch["id"])
+
+    dl.train(fit, dl.range(10), workers=1, name="model", init_from="model" if night else None)
+    sys.exit(7 * ("FAIL" in os.environ))
+"""
+SHOW = "import drumline as dl; print(dl.load_checkpoint('model').state['seen'].tolist())"
+
+
+def night(cluster, number, *options):
+    program = cluster.write(NIGHT, "night.py")
+    return cluster.cli("submit", f"--key={number}", *options, program, "--", number, check=False).returncode
+
+
+def rebuilt(make_cluster, cluster, backup):
+    wait_for(lambda: not list(backup.glob("runs/r1.*")), "the first model to leave the backup")
+    cluster.cli("down")
+    new = make_cluster(up=False)
+    new.dir.mkdir(mode=0o700, exist_ok=True)
+    (new.dir / "token").touch(0o600), (new.dir / "token").write_text(cluster.token)
+    return new.up(nodes=2, slots=1, backup=backup)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a retry takes the newest run for one that has gone")
+@pytest.mark.parametrize("how", ["deleted", "superseded in the backup"])
+def test_its_finished_run_is_kept_and_not_trained_on_its_own_result(make_cluster, tmp_path, how):
+    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
+    assert [night(cluster, 0), night(cluster, 1, "--env=FAIL=1"), night(cluster, 2)] == [0, 7, 0]
+    if how == "deleted":
+        cluster.cli("checkpoints", "delete", "r1")
+    else:
+        cluster = rebuilt(make_cluster, cluster, tmp_path / "backup")
+    assert night(cluster, 1) == 0
+    assert cluster.run(SHOW).stdout == "[10.0, 10.0, 10.0]\n"
+
+
+SCORE = """
+    import os, sys
+    import drumline as dl
+
+    run = dl.load_checkpoint("model").run
+    first = dl.once("first half", lambda: run)
+    sys.exit(7 if "FAIL" in os.environ else print("scored with", first, run))
+"""
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a retry takes the newest run for one that has gone")
+def test_a_half_finished_scoring_job_gets_no_other_model_on_a_new_cluster(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
+    night(cluster, 0)
+    score = cluster.write(SCORE, "score.py")
+    assert cluster.cli("submit", "--key=score", "--env=FAIL=1", score, check=False).returncode == 7
+    night(cluster, 1), night(cluster, 2)
+    done = rebuilt(make_cluster, cluster, tmp_path / "backup").cli(
+        "submit", "--key=score", score, check=False
+    )
+    assert done.returncode == 1 and "gave this job run r1" in done.output
