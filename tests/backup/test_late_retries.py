@@ -37,7 +37,6 @@ def rebuilt(make_cluster, cluster, backup):
     return new.up(nodes=2, slots=1, backup=backup)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a retry takes the newest run for one that has gone")
 @pytest.mark.parametrize("how", ["deleted", "superseded in the backup"])
 def test_its_finished_run_is_kept_and_not_trained_on_its_own_result(make_cluster, tmp_path, how):
     cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
@@ -60,7 +59,6 @@ SCORE = """
 """
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a retry takes the newest run for one that has gone")
 def test_a_half_finished_scoring_job_gets_no_other_model_on_a_new_cluster(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
     night(cluster, 0)

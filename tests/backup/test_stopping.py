@@ -89,7 +89,6 @@ def test_down_fails_if_no_leader_could_look_at_the_backup(make_cluster, tmp_path
     assert not is_running(cluster.pid("n0"))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing says that the last stop confirmed the backup")
 def test_down_of_a_stopped_cluster_succeeds_only_if_its_stop_confirmed_the_backup(make_cluster, tmp_path):
     cluster = make_cluster(nodes=1, backup=tmp_path / "backup")
     cluster.cli("down"), cluster.cli("down"), cluster.cli("up")

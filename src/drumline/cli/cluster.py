@@ -72,14 +72,14 @@ def down(dir: Dir = None) -> None:
         print(f"The cluster in {folder.path} was not running.")
 
 
-def _sync_before_down(cluster: LocalCluster) -> None:
+def _sync_before_down(cluster: LocalCluster) -> bool:
     try:
         shape, running = cluster.folder.read_shape(), cluster.running()
     except LaunchError:  # A damaged file must not keep it from stopping. Its leader still syncs on SIGTERM.
-        return
-    if not (shape and shape.backup and running):
-        return
-    advice = "Keep its folder until `drumline up` and `drumline backup sync` have succeeded"
+        return False
+    if not (shape and shape.backup) or (not running and cluster.folder.synced_marker.exists()):
+        return False
+    advice = "Keep its folder until `drumline up` and another `drumline down` have succeeded"
     awake = [id for id in shape.controller_ids if id in running and not running[id].paused]
     if 2 * len(awake) <= len(shape.controllers):
         raise LaunchError(
@@ -90,6 +90,7 @@ def _sync_before_down(cluster: LocalCluster) -> None:
         sync_backup(cluster.folder.path, holds_saves=True)
     except Error as error:
         raise LaunchError(f"the cluster is stopped, but {str(error).rstrip('.')}. {advice}") from None
+    return True
 
 
 def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir = None) -> None:

@@ -46,6 +46,7 @@ class ClusterFolder:
         self.shape_file = self.path / "cluster.json"
         self.address_file = self.path / "address"  # In place of the shape, on one host of many.
         self.stopped_marker = self.path / "stopped"  # Tells `drumline down` from a crash.
+        self.synced_marker = self.path / "synced"  # The backup was confirmed, and nothing has run since.
 
     def disk(self, id: str) -> Path:
         return self.path / ("controllers" if id.startswith("c") else "nodes") / id

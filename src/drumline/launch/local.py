@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from drumline.control.config import ControllerConfig
 from drumline.control.records.interface import ControllerPeer, find_etcd
+from drumline.durable import sync
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.failures import LaunchError
@@ -95,6 +96,9 @@ class LocalCluster:
             if shape != before:
                 self.folder.write_shape(shape)
             self.folder.stopped_marker.unlink(missing_ok=True)
+            if self.folder.synced_marker.exists():
+                self.folder.synced_marker.unlink()
+                sync(self.folder.path)
             try:
                 # Only this start says "", so that a file that has lost the place never turns the backup off.
                 given = replace(shape, backup="") if backup == "" else shape
@@ -107,14 +111,16 @@ class LocalCluster:
                 raise
         return shape
 
-    def down(self, prepare: Callable[[], object] = lambda: None) -> int:
-        """Stop every process, even if `prepare` raises. The disks stay. Returns how many were running."""
+    def down(self, sync_backup: Callable[[], bool] = lambda: False) -> int:
+        """Stop every process, even if the sync raises. The disks stay. Returns how many were running."""
         with self.folder.locked():
             try:
-                prepare()
+                is_synced = sync_backup()
             finally:
                 self.folder.stopped_marker.touch()
                 stopped = self._stop()
+            if is_synced:
+                self.folder.synced_marker.touch()
             return stopped
 
     def _stop(self) -> int:

@@ -3,6 +3,7 @@
 import functools
 import linecache
 import math
+import os
 import threading
 import time
 from collections import Counter
@@ -14,6 +15,7 @@ from msgspec import structs
 from drumline.errors import DataLostError
 from drumline.protocol.call_messages import ReturnRun
 from drumline.protocol.control_messages import FindCheckpoint
+from drumline.protocol.types import FIRST_ID_VARIABLE
 from drumline.runtime.reruns import old_names
 from drumline.runtime.reruns.files import script
 from drumline.runtime.reruns.job_log import JobLog
@@ -170,20 +172,33 @@ class Names:
             self.note(entry)
 
     def _answer_before(self, line: Timeline, entry: Entry, count: int) -> str | None:
-        """What the load got when it was made that often. A retry asks again for a run that is not there."""
+        """What the load got when it was made that often. None if it may ask again."""
         for at, (run, times) in enumerate(entry.answers):
             if (count := count - times) > 0:
                 continue
             if self._exists(run):
                 return run
-            if run and not last_end():
-                raise DataLostError(f"{line.name!r} gave this job run {run}, whose checkpoint is deleted")
+            if run and not self._may_ask_again(line):
+                raise DataLostError(
+                    f"{line.name!r} gave this job run {run}, whose checkpoint is deleted. To use another, "
+                    "take out what must not be done again, and give the job a new key"
+                )
             later = (call for call in self._log.runs.values() if call.index > entry.slot)
             if not run and (entry.at > last_end() or any(call.state == "finished" for call in later)):
                 return run
             del entry.answers[at:]
             break
         return None
+
+    def _may_ask_again(self, line: Timeline) -> bool:
+        """Only a retry after a deletion may: on a new cluster, the backup has merely dropped the run.
+
+        Another job's run that has followed this job's own may stem from it.
+        """
+        if not last_end() or FIRST_ID_VARIABLE in os.environ:
+            return False
+        has_own = any(self._exists(each.run) for each in line.entries if each.state == "finished")
+        return not has_own or self._find(FindCheckpoint(line.name, prefers_finished=True)) in self._log.runs
 
     def _answer_worker(self, line: Timeline, entry: Entry) -> str:
         """A retry's workers get the newest, unless that may stem from this job's own run."""
