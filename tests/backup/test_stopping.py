@@ -22,6 +22,7 @@ HARMS = [
     ("completed/", "remove"),
 ]
 NIGHT = f"""
+    import os, time
     import numpy as np
     import drumline as dl
 
@@ -31,7 +32,15 @@ NIGHT = f"""
             gang.all_reduce(np.ones(1))
 
     for number in range({len(HARMS)}):
-        dl.train(fit, workers=1, name=f"model{{number}}")
+        dl.train(fit, workers=1, name=f"model{{number}}", resume="RESUME" in os.environ)
+    print("trained", flush=True)
+    while os.path.exists("hold"):
+        time.sleep(0.1)
+"""
+# An allocation of this one machine. tests/cli/test_slurm.py has the real one, whose hosts reach no S3.
+SRUN = """#!/bin/sh
+while [ "${1#--}" != "$1" ]; do shift; done
+SLURMD_NODENAME=only SLURM_CPUS_ON_NODE=2 exec "$@"
 """
 LOAD = f"""
     import drumline as dl
@@ -50,7 +59,33 @@ def harm(place):
         place.delete(path)
 
 
-@pytest.mark.parametrize("command", ["backup sync", "down", "SIGTERM"])
+def confirm(cluster, night, url, command):
+    cluster.cli("submit", "--key=night", night)
+    cluster.cli("backup", "sync")
+    harm(place_at(url))
+    if command == "SIGTERM":
+        os.kill(leader := cluster.pid("c0"), signal.SIGTERM)
+        wait_for(lambda: not is_running(leader), "the leader's end")
+    elif command == "train":  # Each run has finished, so its resume only waits for the backup.
+        cluster.cli("submit", "--env=RESUME=1", night)
+    else:
+        cluster.cli(*command.split())
+    if command in ("backup sync", "train"):
+        cluster.kill("c0")
+
+
+def end_under_slurm(cluster, night, url):
+    (srun := cluster.write(SRUN, "bin/srun")).chmod(0o755)
+    job = {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "1", "PATH": f"{srun.parent}:{cluster.env['PATH']}"}
+    cluster.cli("backup", "init", url), (cluster.work / "hold").touch()
+    options = f"--backup={url}", "--host=127.0.0.1", f"--scratch={srun.parent}", "--memory=32MB"
+    slurm = cluster.start_cli("slurm", *options, "--key=night", night, env=job).wait_for_output("trained")
+    harm(place_at(url))
+    (cluster.work / "hold").unlink()
+    slurm.wait()
+
+
+@pytest.mark.parametrize("command", ["backup sync", "down", "SIGTERM", "train", "slurm"])
 @pytest.mark.parametrize("kind", ["folder", "s3"])
 def test_a_confirmation_first_mends_each_kind_of_file(
     make_cluster, tmp_path, s3_store, monkeypatch, kind, command
@@ -64,17 +99,10 @@ def test_a_confirmation_first_mends_each_kind_of_file(
     for name, value in (variables := {name.upper(): value for name, value in options.items()}).items():
         monkeypatch.setenv(name, value)
     url = "s3://bucket/models" if kind == "s3" else str(tmp_path / "backup")
-    old = start()
-    old.cli("submit", "--key=night", night := old.write(NIGHT))
-    old.cli("backup", "sync")
-    harm(place_at(url))
-    if command == "SIGTERM":
-        os.kill(leader := old.pid("c0"), signal.SIGTERM)
-        wait_for(lambda: not is_running(leader), "the leader's end")
-    else:
-        old.cli(*command.split())
-    if command == "backup sync":
-        old.kill("c0")
+    old = make_cluster(up=False) if command == "slurm" else start()
+    old.env |= variables
+    night = old.write(NIGHT)
+    end_under_slurm(old, night, url) if command == "slurm" else confirm(old, night, url, command)
 
     new = start()
     assert new.run(LOAD).stdout == "0 1 2 3 4\n"
