@@ -8,6 +8,6 @@
 
 **Fix.** Each write ends with a part that has no changes. Any one file that is lost is then either harmless or leaves a gap, which is refused.
 The format is the same. It costs a second small write for each recorded call. A backup that loses both files has the bytes of an earlier
-backup, which nothing in it can show: see [what a backup cannot show](../what-a-backup-cannot-show.md).
+backup, which nothing in it can show: see [the copy that vanishes whole](backup-copy-vanishes-whole.md).
 
 **Test.** `tests/backup/test_job_logs.py`: `test_a_log_that_has_lost_any_one_file_gives_all_its_notes_or_is_refused`.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import os
 import tempfile
@@ -78,7 +77,7 @@ class Agent:
             try:
                 if place := await leader.call(messages.GetBackupPlace()):
                     self._place = place
-                    await self._serve(leader, Backup(await asyncio.to_thread(place_at, place), self._key))
+                    await self._serve(leader, Backup(await asyncio.to_thread(place_at, place)))
             except (Error, OSError) as error:
                 log.warning("%s", error)
                 leader.notify(BackupProgress(str(error) or repr(error), isinstance(error, DamagedCopyError)))
@@ -134,13 +133,11 @@ class Agent:
             msgspec.msgpack.encode(order.history),
         )
         pending, packs, parts = bytearray(history), 0, []
-        digests = []
 
         async def write_packs(least_bytes: int) -> None:
             nonlocal packs
             while len(pending) >= least_bytes:
                 await self._do(backup.write_pack, folder, packs, bytes(pending[:PACK_BYTES]))
-                digests.append(hashlib.sha256(pending[:PACK_BYTES]).hexdigest())
                 del pending[:PACK_BYTES]
                 packs += 1
 
@@ -155,8 +152,8 @@ class Agent:
         await write_packs(1)
         if (await self._do(backup.claims))[-1:] != [order.claim]:
             raise Error("the backup was emptied, or taken over by a newer cluster, during a copy")
-        stored = StoredRun(VERSION, order.run, (digest_of(history), len(history)), parts, digests)
-        await self._do(backup.describe, folder, stored.signed(self._key))
+        stored = StoredRun(VERSION, order.run, (digest_of(history), len(history)), parts)
+        await self._do(backup.describe, folder, stored)
 
     async def _parts_of(self, artifact: Artifact, holders: list[NodeInfo]) -> list[ArtifactPart]:
         for holder in holders:

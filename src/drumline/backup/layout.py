@@ -1,8 +1,6 @@
 """The backup's files, as docs/formats-backup.md gives them. Every method blocks."""
 
 import contextlib
-import hashlib
-import hmac
 import re
 import secrets
 from collections import defaultdict
@@ -45,12 +43,6 @@ class StoredRun(Struct, frozen=True):
     # Digests and sizes. The run's history and then these parts lie end to end in the packs.
     history: tuple[str, int]
     parts: list[tuple[str, int]]
-    packs: list[str] = []  # SHA-256 digests, since XXH3 can be forged.
-    signature: str = ""
-
-    def signed(self, token: bytes) -> "StoredRun":
-        text = msgspec.json.encode(msgspec.structs.replace(self, signature=""))
-        return msgspec.structs.replace(self, signature=hmac.digest(token, text, "sha256").hex())
 
     @property
     def size(self) -> int:
@@ -93,8 +85,8 @@ class LogFile(NamedTuple):
 class Backup:
     """No data is written twice: each try at a copy has a folder of its own. Other files are left alone."""
 
-    def __init__(self, place: Place, token: bytes = b"") -> None:
-        self._place, self._token = place, token
+    def __init__(self, place: Place) -> None:
+        self._place = place
         self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
 
     def claims(self) -> list[tuple[int, str]]:
@@ -202,7 +194,7 @@ class Backup:
 
     def checked_chunks(self, folder: str, stored: StoredRun) -> Iterator[bytes]:
         """The packs' bytes. Raises `DamagedCopyError` after the last chunk of a part that is wrong."""
-        packs = (self._read_pack(folder, number, digest) for number, digest in enumerate(stored.packs))
+        packs = (self._read_pack(folder, number) for number in range(-(-stored.size // PACK_BYTES)))
         rest = memoryview(b"")
         for digest, left in stored.history, *stored.parts:
             hasher = xxhash.xxh3_128()
@@ -214,12 +206,9 @@ class Backup:
             if hasher.hexdigest() != digest:
                 raise self.damage(folder, f"part {digest} does not match its digest")
 
-    def _read_pack(self, folder: str, number: int, digest: str) -> bytes:
+    def _read_pack(self, folder: str, number: int) -> bytes:
         try:
-            data = self._place.read(f"runs/{folder}/pack-{number}")
-            if hashlib.sha256(data).hexdigest() != digest:
-                raise self.damage(folder, f"pack-{number} does not match its digest")
-            return data
+            return self._place.read(f"runs/{folder}/pack-{number}")
         except FileNotFoundError:
             raise self.damage(folder, f"pack-{number} is missing") from None
 
@@ -239,10 +228,7 @@ class Backup:
             )
         text = self._checked_text(folder, name)
         self._check_version(msgspec.json.decode(text, type=Versioned).version)
-        stored = msgspec.json.decode(text, type=StoredRun)
-        if not hmac.compare_digest(stored.signature, stored.signed(self._token).signature):
-            raise Error(f"{self._place.url}/runs/{folder} is not signed with this cluster's token")
-        return stored
+        return msgspec.json.decode(text, type=StoredRun)
 
     def delete(self, folder: str) -> None:
         """In the reverse order of writing, so that what an interruption leaves is not taken for damage."""
