@@ -5,6 +5,7 @@ import pytest
 from drumline.errors import DataLostError, Error
 from drumline.protocol.backup_messages import BackupProgress, RestoreCopy, RestoreRun
 from drumline.protocol.control_messages import AdmitGang, FailRun
+from drumline.protocol.metric_history import MetricHistory, Series
 from tests.backup.test_backup import TRAIN
 from tests.backup.test_decisions import Backup, Cluster
 from tests.support.waiting import wait_for
@@ -47,6 +48,16 @@ def test_it_goes_back_only_when_asked_and_the_lost_holders_may_still_return(fina
     assert resumed.saved.artifact.step == 10
     program.commit(resumed, 15, final=True).result()
     cluster.answer(cluster.await_backup(resumed))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the summaries go back")
+def test_the_history_goes_back_with_it():
+    cluster, _, run, _ = lose_step_20(final=True)
+    reported = MetricHistory(series={"loss": Series(1, [9, 10, 19], [3.0, 2.0, 1.0])})
+    cluster.machine._state.archive.note_metrics(run.id, reported, has_ended=True)
+    cluster.answer(cluster.send(RestoreRun(run.id))), cluster.restart_controller()
+    assert cluster.machine._state.archive.metrics(run.id).series["loss"].steps == [9]
+    assert cluster.status().gangs[0].metrics == {"loss": 3.0}
 
 
 def test_nothing_is_given_up_for_a_damaged_copy():

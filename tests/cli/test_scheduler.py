@@ -75,6 +75,14 @@ def test_a_bad_option_is_refused(make_cluster, option):
     assert c.cli("submit", option, c.write(""), check=False).returncode == 2
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="it fails as the request is encoded")
+@pytest.mark.parametrize("words", [["--env=PLACE=caf\udce9"], ["--", "caf\udce9"]], ids=["--env", "argument"])
+def test_text_that_is_not_utf8_is_refused_without_its_value(make_cluster, words):
+    c = make_cluster(up=False)
+    done = c.cli("submit", c.write(""), *words, check=False)
+    assert done.returncode == 1 and "is not UTF-8" in done.stderr and "caf" not in done.stderr
+
+
 def test_an_unreachable_cluster_has_its_own_code(make_cluster):
     c = make_cluster(up=False)
     run = c.cli("submit", c.write(""), check=False)
