@@ -50,7 +50,6 @@ def test_it_goes_back_only_when_asked_and_the_lost_holders_may_still_return(fina
     cluster.answer(cluster.await_backup(resumed))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the summaries go back")
 def test_the_history_goes_back_with_it():
     cluster, _, run, _ = lose_step_20(final=True)
     reported = MetricHistory(series={"loss": Series(1, [9, 10, 19], [3.0, 2.0, 1.0])})

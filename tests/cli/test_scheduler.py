@@ -75,7 +75,6 @@ def test_a_bad_option_is_refused(make_cluster, option):
     assert c.cli("submit", option, c.write(""), check=False).returncode == 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="it fails as the request is encoded")
 @pytest.mark.parametrize("words", [["--env=PLACE=caf\udce9"], ["--", "caf\udce9"]], ids=["--env", "argument"])
 def test_text_that_is_not_utf8_is_refused_without_its_value(make_cluster, words):
     c = make_cluster(up=False)

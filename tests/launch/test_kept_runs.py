@@ -158,9 +158,6 @@ def test_names_and_ids_mean_the_same_runs_in_every_folder_and_process(home):
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="runs of different folders are ordered by the clock"
-)
 def test_a_name_means_its_newest_run_though_the_clock_has_gone_back(home):
     home.run("train", "model", nodes=2, slots=1)
     earlier = "import time\nnow = time.time\ntime.time = lambda: now() - 3600"

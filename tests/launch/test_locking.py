@@ -28,7 +28,6 @@ def test_the_password_of_an_index_is_left_out(server):
     assert versions_in(libraries) == {"fern": "1.0"} and b"made-up" not in zlib.decompress(libraries.lock)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, reason="uv keeps it")
 @pytest.mark.parametrize("secret", ["me:made-up", "made-up"])
 def test_a_librarys_address_with_a_password_or_a_token_is_refused(server, secret):
     with pytest.raises(InputError, match=r"fern .*\.netrc") as refusal:

@@ -85,6 +85,12 @@ class Archive:
         if has_ended:
             self.store_run(id, has_ended)
 
+    def go_back(self, id: str, step: int) -> None:
+        """Drop what an ended run reported from this step on."""
+        run = self._run(id)
+        run.progress = replace(run.progress, step=step, saved_step=step, metrics={})
+        self.note_metrics(id, MetricHistory(step), has_ended=True)
+
     def note_stages(self, job: str, stages: list[StageProgress]) -> None:
         now = self._outbox.now
         if stages != self.stages(job):

@@ -206,9 +206,14 @@ class Runs:
             record.ranked_at, self._last_rank = ranked_at, max(self._last_rank, ranked_at)
             self._outbox.save(record)
 
+    def next_rank(self, above: float = 0) -> float:
+        """Higher than all before it, even if the clock has gone back."""
+        self._last_rank = max(self._events.wall_clock(), max(self._last_rank, above) + 1e-3)
+        return self._last_rank
+
     def _rank(self, record: RunRecord) -> None:
-        """Make it the newest of its name, even if the clock has gone back."""
-        record.ranked_at = self._last_rank = max(self._events.wall_clock(), self._last_rank + 1e-3)
+        """Make it the newest of its name."""
+        record.ranked_at = self.next_rank()
 
     def adopt(self, record: RunRecord) -> None:
         """Take in an ended run from the backup. No node holds its checkpoint yet."""
@@ -287,6 +292,7 @@ class Runs:
                 record.state, record.error = "failed", reason
             self._outbox.save(record)
         self._archive.store_summaries(owner.id, summaries)
+        self._archive.go_back(owner.id, older.step)
         self._events.add("run restored", owner.id, reason)
         self._outbox.when_durable(partial(self._copies.keep, older, holders, volumes))
         self._outbox.when_durable(partial(self._copies.end, owner.id))

@@ -98,6 +98,7 @@ class ProgramService:
             NoteMove: answering(moves.note),
             ReturnRun: answering(lambda request: runs.note_returned(run_of(request))),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
+            messages.NextRank: answering(lambda request: runs.next_rank(request.above)),
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(self._list_nodes),
             status.ReportProgress: answering(board.report),

@@ -17,7 +17,7 @@ from drumline.durable import make_folder, replace_file, sync
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import DEFAULT_DIR, ClusterFolder
 
-NAMES = "names"  # A file for each name, last written when a call to train with it began or ended.
+NAMES = "names"  # A file for each name, with the rank at which a call to train with it last began or ended.
 PROGRAM_LOCK, SWEEPER_LOCK = "program.lock", "sweeper.lock"
 
 
@@ -59,11 +59,11 @@ def claims(nodes: int) -> Iterator[Claim]:
             return
 
 
-def note_name(dir: Path, name: str) -> None:
+def note_name(dir: Path, name: str, rank: float) -> None:
     """Call it before the run begins, and after its end. From then on the folder stays."""
     make_folder(dir / NAMES)
     sync(dir.parent)
-    replace_file(dir / NAMES / _file_name(name), b"")
+    replace_file(dir / NAMES / _file_name(name), repr(rank).encode())
 
 
 def has_names(dir: Path) -> bool:
@@ -76,9 +76,10 @@ def clear_away(dir: Path) -> None:
 
 
 def folders_of(name: str) -> dict[Path, float]:
-    """Those in which this name was used, each with the last time, the newest first."""
+    """Those in which this name was used, each with its rank, the highest first. 0.6.0 wrote no rank."""
     notes = _newest_first(_root().glob(f"*/{NAMES}/{_file_name(name)}"))
-    return {note.parents[1]: at for note, at in notes.items()}
+    ranks = {note.parents[1]: float(note.read_bytes() or written_at) for note, written_at in notes.items()}
+    return _highest_first(ranks)
 
 
 def folder_called(name: str) -> Path | None:
@@ -105,4 +106,8 @@ def _newest_first(paths: Iterable[Path]) -> dict[Path, float]:
     for path in paths:
         with contextlib.suppress(FileNotFoundError):
             times[path] = path.stat().st_mtime
-    return dict(sorted(times.items(), key=lambda each: each[1], reverse=True))
+    return _highest_first(times)
+
+
+def _highest_first(numbers: dict[Path, float]) -> dict[Path, float]:
+    return dict(sorted(numbers.items(), key=lambda each: each[1], reverse=True))

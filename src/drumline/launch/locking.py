@@ -20,6 +20,7 @@ from drumline.protocol.types import Libraries
 Requirements = str | os.PathLike[str] | Sequence[str]  # A file, or its lines.
 
 MAX_LOCK_BYTES = 90_000  # Compressed. It must fit in one environment variable.
+_SECRET = re.compile(r'"(https?://|[\w+]+://[^/"@]*:)[^/"]*@')  # A user's name alone is none for SSH.
 _PATH = re.compile(r"""\bpath = ("(?:[^"\\]|\\.)*"|'[^']*')""")
 
 
@@ -61,6 +62,11 @@ def lock(requirements: Requirements, earlier: Libraries | None = None) -> Librar
             raise InputError(
                 f"the requirement {package['name']} is a folder, which could change while the job runs. "
                 "List a wheel of it, or send it along with `submit --include`"
+            )
+        if _SECRET.search(json.dumps(package, default=str)):
+            raise InputError(
+                f"the address of {package['name']} has a password or a token, which the controller would "
+                "store. Take it out, and put it in ~/.netrc, here and on the nodes"
             )
     if len(packed := zlib.compress(text.encode())) > MAX_LOCK_BYTES:
         raise InputError(f"the requirements' lock may take at most {MAX_LOCK_BYTES:,} bytes, compressed")

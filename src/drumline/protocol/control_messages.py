@@ -497,6 +497,12 @@ class DeleteCheckpoint(Request[None], id=126):
     run: str
 
 
+class NextRank(Request[float], id=190):
+    """Answers with a rank above this one and those of all runs. Runs that are saved later rank higher."""
+
+    above: float
+
+
 class RemoveNode(Request[None], id=127):
     """Stop waiting for a node that will not return."""
 

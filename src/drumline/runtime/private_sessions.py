@@ -14,7 +14,7 @@ from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
 from drumline.launch.private import PrivateCluster
 from drumline.protocol.call_messages import RUN_ID
-from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint
+from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint, NextRank
 from drumline.protocol.status_messages import GangStatus, GetStatus
 from drumline.runtime.session import Session
 
@@ -41,13 +41,11 @@ def session_to_train(session: Session, name: str, resume: bool) -> Iterator[Sess
     dir = _folder_of(session, FindCheckpoint(name), resume=True) if resume else session.dir
     with contextlib.nullcontext(session) if dir == session.dir else visit(session, dir, name) as found:
         is_noted = not resume or dir in kept.folders_of(name)
-        try:
-            if is_noted:
-                _note_name(dir, name)
-            yield found
-        finally:
-            if is_noted:
-                _note_name(dir, name)
+        if is_noted:
+            _note_name(found, name)
+        yield found
+        if is_noted:  # A run that did not finish ranks by its start.
+            _note_name(found, name)
 
 
 def prepare_for_worker(session: Session, name: str, resume: bool) -> None:
@@ -55,7 +53,7 @@ def prepare_for_worker(session: Session, name: str, resume: bool) -> None:
     assert session.dir
     if resume and (dir := _folder_of(session, FindCheckpoint(name), resume=True)) != session.dir:
         raise ResumeError(f"{name!r} is kept in {dir}, so only the program itself can resume it")
-    _note_name(session.dir, name)
+    _note_name(session, name)
 
 
 def find_run(session: Session, question: FindCheckpoint) -> tuple[Path | None, str | None]:
@@ -90,9 +88,12 @@ def visit(session: Session, dir: Path, name: str) -> Iterator[Session]:
                 _visits.pop(dir).close(error)
 
 
-def _note_name(dir: Path, name: str) -> None:
+def _note_name(session: Session, name: str) -> None:
+    """Ranks rise through all folders of a name, whatever the clock does."""
+    assert session.dir
     with _names_lock:
-        kept.note_name(dir, name)
+        highest = max(kept.folders_of(name).values(), default=0)
+        kept.note_name(session.dir, name, session.run(session.leader.call(NextRank(highest))))
 
 
 def _folder_of(session: Session, question: FindCheckpoint, resume: bool) -> Path:
@@ -101,9 +102,13 @@ def _folder_of(session: Session, question: FindCheckpoint, resume: bool) -> Path
     folders = kept.folders_of(question.name)
     if len(folders) < 2:
         return next(iter(folders), session.dir)
+
+    def rank(run: GangStatus, dir: Path) -> float:
+        return min(run.ranked_at or run.ended_at or 0, folders[dir])  # 0.4.0 gave no ranks.
+
     found: list[tuple[GangStatus, Path]] = []
     for dir, used_at in folders.items():
-        if any(_last_change(run) > used_at and (resume or run.state == "finished") for run, _ in found):
+        if any(rank(run, own) > used_at and (resume or run.state == "finished") for run, own in found):
             break
         with (
             contextlib.nullcontext(session)
@@ -115,12 +120,7 @@ def _folder_of(session: Session, question: FindCheckpoint, resume: bool) -> Path
     if not resume and any(run.state == "finished" for run, _ in found):  # As one controller chooses.
         passed = ("failed", "cancelled", *(("queued", "reserving", "running") * question.prefers_finished))
         found = [each for each in found if each[0].state not in passed]
-    return max(found, key=lambda each: _last_change(each[0]))[1] if found else session.dir
-
-
-def _last_change(run: GangStatus) -> float:
-    """A killed program's run ends only when its folder is next used."""
-    return (run.ended_at if run.state == "finished" else run.started_at) or 0
+    return max(found, key=lambda each: rank(*each))[1] if found else session.dir
 
 
 def _start_in_kept_folder(sizing: Sizing) -> Session:

@@ -256,8 +256,9 @@ class Audit:
     def one(self):
         self.strike_one([*self.homes() * 2, self.random.choice(self.nodes), "c0"])
 
-    def idle_node(self):
-        self.strike_one(sorted(set(self.nodes) - set(self.homes())))
+    def hub(self):
+        """Every sum passes the first team's relays."""
+        self.strike_one(self.homes(0) or self.nodes)
 
     def old_disk(self):
         self.strike("roll_back", self.random.choice(self.homes() or self.nodes))
@@ -431,7 +432,7 @@ PLANS = {
     "ending": (5, 2, 2, 2, "near_the_end"),
     "files": (5, 2, 2, 2, "late_writer"),
     "dark": (5, 2, 2, 2, "blackout one scheduler_retry"),
-    "hubs": (6, 3, 2, 1, "idle_node idle_node idle_node idle_node one urgent_job slow_machine"),
+    "hubs": (6, 3, 2, 1, "hub hub hub hub one urgent_job slow_machine"),
     "differ": (5, 2, 2, 2, ""),
     "heir": (5, 2, 2, 2, ""),
     "replace": (5, 3, 2, 1, "slow_machine slow_machine slow_machine one"),
