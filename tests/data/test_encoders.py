@@ -173,3 +173,16 @@ def test_a_vocabulary_takes_ids_of_all_128_bits(connected):
     vocabulary = dl.Vocabulary.fit(users(2**127 + 5), "user", extends=vocabulary)
     vocabulary = dl.Vocabulary.fit(users(7).cast(pl.Int64), "user", extends=vocabulary)
     assert vocabulary.transform(users(7, 2**127 + 5, 1, 2)).collect()["user"].to_list() == [3, 2, 1, 0]
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("dtype", [pl.Float64, pl.Float32])
+def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypatch):
+    net, tax = (pl.col("id").cast(dtype) * share for share in (0.1, 0.25))
+    rows = dl.range(1000).select(unpaid=(net + tax) - net - tax, farads=(net - 50) * 1e-15, quarters=tax - 9)
+    with pytest.raises(dl.PlanError, match=r"'unpaid' .* round"):
+        dl.Scaler.fit(rows, "unpaid")
+    std = dl.Scaler.fit(rows.with_columns(pl.col("unpaid").round(2)), cs.all()).std
+    assert std == pytest.approx({"unpaid": 1, "farads": 2.888e-14, "quarters": 72.2}, rel=1e-3, abs=0)
+    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "6")
+    assert dl.Scaler.fit(rows, "unpaid").std["unpaid"] < 1e-4

@@ -2,6 +2,8 @@
 
 import codecs
 import gzip
+import json
+import math
 import random
 import zlib
 from datetime import date
@@ -433,3 +435,25 @@ def test_folders_that_may_have_the_day_or_the_month_first_are_refused(tmp_path):
     with pytest.raises(dl.InputError, match=r"day or the month.*hive_schema"):
         dl.read_csv(tmp_path)
     assert read(dl.read_csv(tmp_path, hive_schema={"day": pl.String})).rows() == [(1, "01-02-2027")]
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(
+    "values",
+    [
+        lambda nan: [0.1 + 0.2, nan, None, 3],
+        lambda nan: [[1.5, nan], None, [], [None]],
+        lambda nan: [{"x": nan, "n": 2**60 + 1, "t": "NaN,"}, None, {"x": 1e-300, "n": None, "t": None}],
+    ],
+    ids=["plain", "list", "struct"],
+)
+def test_a_bare_nan_among_floats_is_read_as_the_user_says(tmp_path, values):
+    lines = [json.dumps({"id": at or math.nan, "v": each}) for at, each in enumerate(values(math.nan))]
+    path = write(tmp_path / "a.jsonl", "\n\n".join(lines))
+    with pytest.raises(dl.InputError, match=r"line [13]: .*'v'.*nan_as_null"):
+        read(dl.read_ndjson(path))
+    assert read(dl.read_ndjson(path), columns=["id"])["id"].to_list() == [None, *range(1, len(lines))]
+    write(path, "\n".join(['{"v": NaN,', *lines]))
+    for nan in None, math.nan:
+        got = read(dl.read_ndjson(path, nan_as_null=nan is None, ignore_errors=True), columns=["v"])
+        assert_frame_equal(got, pl.DataFrame({"v": values(nan)}, strict=False), check_exact=True)

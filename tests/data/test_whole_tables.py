@@ -3,6 +3,7 @@
 import os
 import shutil
 
+import duckdb
 import polars as pl
 import pytest
 
@@ -205,3 +206,46 @@ def test_a_functions_large_block_is_cut_into_files(tmp_path):
     dl.range(rows, blocks=1).map_batches(lambda block: block).write_parquet(tmp_path)
     assert len(list(tmp_path.glob("*.parquet"))) == 2
     assert dl.read_parquet(tmp_path).count() == rows
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_partitions_folder_has_only_its_rows(tmp_path, s3_store):
+    for days in range(4), range(3):
+        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
+        by_day(days).write_parquet(
+            "s3://b/t", partition_by="day", overwrite=True, storage_options=s3_store.options()
+        )
+    assert duckdb.sql(f"select count(*) from read_parquet('{tmp_path}/*/*')").fetchall() == [(3,)]
+    assert [path.suffix for path in tmp_path.glob("*/*")] == [".parquet"] * 3
+    assert [key[-8:] for key in s3_store.objects if key.count("/") == 2] == [".parquet"] * 3
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_partition_may_be_dropped_from_a_table_of_0_6_0_with_an_empty_folder(tmp_path):
+    for days in range(4), range(1, 4):
+        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
+    for slip in tmp_path.rglob(".drumline-slip-*"):  # 0.6.0 wrote none.
+        slip.unlink()
+    for path in tmp_path.iterdir():
+        os.utime(path, (1000, 1000))
+    shutil.rmtree(tmp_path / "day=1")
+    assert dl.read_parquet(tmp_path).count() == 2
+    next(tmp_path.glob("day=2/*.parquet")).unlink()
+    (tmp_path / "_SUCCESS").touch()
+    with pytest.raises(dl.InputError, match="day=2 is empty"):
+        dl.read_parquet(tmp_path)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("place", ["s3", "large groups"])
+def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monkeypatch, place):
+    hashes = "case when i < 200000 then i else (hash(i) >> 32)::bigint - 2147483648 end"
+    rows = f"select i, ({hashes})::int as n, i::text as t from range(600000) t(i)"
+    duckdb.sql(f"copy ({rows}) to '{tmp_path}/a' (format parquet, parquet_version v2)")
+    s3_store.objects["a"] = (tmp_path / "a").read_bytes()
+    monkeypatch.setattr("drumline.data.io.parquet.GROUP_BYTES", 0)
+    monkeypatch.setattr("drumline.data.io.parquet.FRAME_BYTES", 1 << 17)
+    rows = dl.read_parquet(
+        "s3://b/a" if place == "s3" else tmp_path / "a", storage_options=s3_store.options()
+    )
+    assert read(rows, 1 << 20, ["n", "t"]).equals(pl.read_parquet(tmp_path / "a", columns=["n", "t"]))

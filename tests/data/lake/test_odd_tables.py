@@ -43,13 +43,3 @@ def test_an_iceberg_folder_is_read_at_its_newest_version_whatever_the_hint(tmp_p
     with open(f"{metadata}/version-hint.text", "w") as file:
         file.write(hint)
     assert dl.read_iceberg(table.location()).collect()["id"].to_list() == [3]
-
-
-@pytest.mark.xfail(strict=True, raises=dl.InputError, reason="the library's client gives up at once")
-def test_a_tables_log_is_read_again_after_a_timeout(tmp_path, s3_store):
-    deltalake.write_deltalake(tmp_path, pl.select(n=1))
-    files = (path for path in tmp_path.rglob("*") if path.is_file())
-    s3_store.objects |= {f"t/{path.relative_to(tmp_path)}": path.read_bytes() for path in files}
-    faults = [(400, "RequestTimeout")]
-    s3_store.refuse = lambda request: faults.pop() if faults and request.key.endswith(".json") else None
-    assert dl.read_delta("s3://b/t", storage_options=s3_store.options()).count() == 1

@@ -1,0 +1,24 @@
+"""A task's own lazy Polars queries give the same bits each time."""
+
+import polars as pl
+import pytest
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("how", ["collect", "collect_all", "over"])
+def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, how):
+    pl.select(id=pl.int_range(60_000)).write_parquet(path := tmp_path / "a.parquet", row_group_size=2000)
+
+    @dl.remote
+    def results():
+        rows, key, total = pl.scan_parquet(path), pl.col("id") % 50, (1 / (pl.col("id") + 3)).sum()
+        query = rows.group_by(key).agg(x=total).sort("id")
+        query = rows.select(x=total.over(key)).tail(50) if how == "over" else query
+        frames = (pl.collect_all([query])[0] if how == "collect_all" else query.collect() for _ in range(100))
+        return {tuple(frame["x"]) for frame in frames}
+
+    assert len(dl.get(results.remote())) == 1
