@@ -15,10 +15,10 @@ Each write has a staging folder with a name that is never used again. Three file
 
 A writer lists the table before its input. When its files are staged, it writes `closing`, lists the rivals that have done so, and asks the controller whether it is still
 current. It settles each rival: it proposes a refusal, and carries out the rival's plan if that came first. It then checks that the table is unchanged, moves its markers in, and proposes its own plan. Whoever finds a refusal takes that write's markers out again.
-Of two writers, at least one sees the other. If both do, the one with the higher name waits up to 5 s, so that they do not stop each other. Only progress depends on that wait.
+Of two writers, at least one sees the other. If both do, the one with the higher name waits until the other has added no marker for 5 s, so that they do not stop each other. Only progress depends on that wait.
 
 A plan is carried out by anyone, any number of times: new files in, old files out, receipt in, markers out. Markers and files come only by moves from the staging folder, so a
-late step finds no source. Deletions name files that the plan lists, with their sizes and times or ETags. A plan of which anything has gone is dropped, and its markers stay.
+late step finds no source. Deletions name files that the plan lists, with their sizes and times or ETags. A plan that has lost a new file is given up, and its markers stay, unless [a whole partition was dropped](bugs/partition-dropped-in-a-commit.md).
 
 ## Options that lost
 

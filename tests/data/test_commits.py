@@ -37,7 +37,7 @@ class Table:
         self.folder = Folder(name, options)
 
     def begin(self, tag, overwrite=True, name=None):
-        publish.prepare(CURRENT, folder := Folder(name or self.name, self.options))
+        publish.prepare(CURRENT, folder := Folder(name or self.name, self.options), overwrite)
         write = publish.Write(folder, WriteId(tag, 0), overwrite)
         write.begin()
         for day in DAYS[tag]:

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import os
-import time
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
@@ -18,7 +17,6 @@ from drumline.data.io.slips import slip_at
 from drumline.data.io.staging import (
     CLOSING,
     OPEN,
-    VERDICT,
     Staging,
     finish_marked,
     is_uncommitted,
@@ -58,6 +56,7 @@ class Folder:
         self._slips: list[Entry] = []
         self.receipts: list[Receipt] = []  # Oldest first, with those of its table and its partitions.
         self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
+        self.settled: list[Staging] = []  # The commits that the call has finished or stopped.
 
     @property
     def real_url(self) -> str:
@@ -71,7 +70,7 @@ class Folder:
         return [entry for entry in entries if f"/{STAGING}" not in entry.path[len(self.path) :]]
 
     def look(self) -> None:
-        """A marker may be that of a write to a folder above, which `stagings` does not show."""
+        """A marker may be that of a write to a folder above, which the user may not list."""
         entries = self._with_receipts()
         markers = {write: entry.path for entry in entries if (write := marked_by(entry.path))}
         for marker in markers.values():
@@ -114,24 +113,26 @@ class Folder:
         return f"{self._real(os.path.dirname(path))}/".startswith(f"{self._real(self.path)}/")
 
     def stagings(self) -> list[Staging]:
-        """Of the writes to this folder, to one below it, and to a table of which it is a partition."""
+        """Of the writes to this folder, and to those below and above it."""
         found = {
             entry.path[: entry.path.find("/", at + 1)]
             for entry in self.destination.entries(self.path, recursive=True)
             if (at := entry.path.find(f"/{STAGING}", len(self.path))) >= 0 and "/" in entry.path[at + 1 :]
         }
-        above = (each.path for each in self._above())
-        found |= {path for path in above if os.path.basename(path).startswith(STAGING)}
+        found |= Enclosing(self.destination.s3).stagings_above(self.path)
         return [Staging(self.destination, path) for path in sorted(found)]
 
     def rivals(self, stagings: list[Staging], own: Staging | None = None) -> list[Staging]:
         """Those that are committing. Of two that meet only one waits, or each might stop the other."""
         rivals = [each for each in stagings if each != own and {OPEN, CLOSING} <= each.names()]
-        deadline = time.monotonic() + RIVAL_WAIT_S
         for rival in (each for each in rivals if not own or each.path < own.path):
-            while rival.names() & {OPEN, VERDICT} == {OPEN} and time.monotonic() < deadline:
-                time.sleep(0.05)
+            rival.wait_for_verdict(RIVAL_WAIT_S)
         return rivals
+
+    def settle(self, rivals: list[Staging]) -> None:
+        for rival in rivals:
+            rival.settle()
+        self.settled += rivals
 
     def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[Entry]:
         """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
@@ -188,6 +189,10 @@ class Folder:
 
     def check_unchanged(self) -> None:
         before, now = set(self.before), set(self.entries())
+        # A rival takes out the markers that were on their way when it was stopped.
+        stopped = {os.path.basename(each.path) for each in self.settled}
+        before -= {each for each in before - now if marked_by(each.path)}
+        now -= {each for each in now - before if (write := marked_by(each.path)) and write.staging in stopped}
         # S3 may be late with a copy for a write that is over, which readers leave out.
         over = {each.write for each in self.receipts if self.destination.s3}
         now -= {each for each in now - before if (marked_by(each.path) or written_by(each.path)) in over}

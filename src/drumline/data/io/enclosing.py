@@ -1,15 +1,18 @@
-"""The folders that enclose a folder, and the tables of other formats among them."""
+"""The folders that enclose a folder, the writes to them, and the tables of other formats among them."""
 
 import contextlib
 import os
 import re
+import stat
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from posixpath import basename, dirname
 from typing import NamedTuple
 
-from drumline.data.io.s3_client import REQUESTS_AT_ONCE, S3Client
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
+from drumline.data.io.written_names import STAGING
 
 # By the folder that holds a table's log: what it is, and how to get at its rows.
 _TABLES = {
@@ -67,6 +70,27 @@ class Enclosing:
             table = next(filter(None, (threads.map if self._s3 else map)(self._table_at, logs)), None)
         self._plain.update(() if table else unseen)
         return table
+
+    def stagings_above(self, folder: str) -> set[str]:
+        """Those of the writes to the folders that enclose this one."""
+        above = self.folders(folder)
+        if not self._s3:
+            above, folder = [os.path.realpath(each or "/") for each in above], os.path.realpath(folder)
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+            found = (threads.map if self._s3 else map)(self._stagings_in, set(above) - {folder})
+            return set(chain.from_iterable(found))
+
+    def _stagings_in(self, folder: str) -> list[str]:
+        with contextlib.suppress(PermissionError, FileNotFoundError, BadKeysError):
+            if self._s3:
+                found = self._s3.list(folder, False, STAGING)
+                return [each.removeprefix(SCHEME) for each in found if isinstance(each, str)]
+            if not os.stat(folder).st_mode & stat.S_ISVTX:  # Anyone could leave a plan in `/tmp`.
+                paths = (
+                    os.path.join(folder, name) for name in os.listdir(folder) if name.startswith(STAGING)
+                )
+                return [path for path in paths if os.access(path, os.R_OK | os.W_OK)]
+        return []
 
     def _table_at(self, log: str) -> LoggedTable | None:
         with contextlib.suppress(PermissionError, BadKeysError):

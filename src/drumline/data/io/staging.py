@@ -35,6 +35,9 @@ STAGED_MARKER = "marker-"
 STAGED_SLIP = "slip-"
 LONGEST_WAIT_S = 10.0  # For a reader, while another process is moving a write's files in.
 _WATCHED_S = 1.0
+_RIVALS_LISTINGS = 4  # Before its first marker, with some to spare.
+_TRIES = 4  # At carrying out a plan, since a folder may be deleted during each.
+_DELETING_S = 0.2  # For the marker of a folder that is being deleted to follow its rows.
 _REFUSAL = b"null"
 _READY_REFUSAL = "refusal"  # A dead write's files may be what fills the disk.
 _WARNING = "write_parquet has not finished, so this folder may lack rows or repeat them.\n"
@@ -50,14 +53,30 @@ class CommitPlan(Struct, frozen=True):
     receipt: str = ""  # It enters once the table has only the new rows. Format 1 had none.
     old_receipts: list[str] = []
 
-    def is_in(self, table: dict[str, str]) -> bool:
-        return all(name in table for name in self.parts.values())
+    def is_in(self, table: dict[str, str], dropped: Collection[str] = ()) -> bool:
+        return all(target in table for source, target in self.parts.items() if source not in dropped)
 
-    def can_go_on(self, staged: set[str], table: dict[str, str]) -> bool:
-        """Whether nothing that it counts on is gone. `staged` was listed first, so no move hides a file."""
+    def has_other_old_files(self, table: dict[str, str]) -> bool:
+        return any(table.get(name, stamp) != stamp for name, stamp in self.old.items())
+
+    def dropped(self, staged: set[str], table: dict[str, str]) -> dict[str, str] | None:
+        """Its parts in the folders that were deleted, marker and all, after some of their rows had entered.
+
+        None if it cannot go on. `staged` was listed first, so no move hides a file.
+        """
         moves = (self.markers | self.parts).items()
-        has_all = all(source in staged or target in table for source, target in moves)
-        return has_all and self.old.items() <= table.items()
+        gone = {target for source, target in moves if source not in staged and target not in table}
+        unmarked = folders_of(gone.intersection(self.markers.values()))
+        lacking = folders_of(name for name in gone if is_part(f"/{name}"))
+        if "" in unmarked or lacking - unmarked or self.has_other_old_files(table):
+            return None
+        places = self.parts.items()
+        return {source: name for source, name in places if name in gone or folder_of(name) in lacking}
+
+
+def folder_of(name: str) -> str:
+    """The folder that a part or a slip belongs to. Both are relative to the table."""
+    return slip.folder[1:] if (slip := slip_at(f"/{name}")) else os.path.dirname(name)
 
 
 def stamp_of(entry: Entry) -> str:
@@ -147,6 +166,18 @@ class Staging:
         left = len(targets - self._stamps().keys())
         return left < before and left / (before - left) * (time.monotonic() - began) > LONGEST_WAIT_S
 
+    def wait_for_verdict(self, patience_s: float) -> None:
+        """For as long as its markers keep coming. Its writer also lists the table, which may take long."""
+        own, markers, deadline = os.path.basename(self.path), -1, 0.0
+        while self.names() & {OPEN, VERDICT} == {OPEN}:
+            if (began := time.monotonic()) >= deadline:
+                writes = (marked_by(f"/{name}") for name in self._stamps())
+                before, markers = markers, sum(write.staging == own for write in writes if write)
+                if markers <= before:
+                    return
+                deadline = began + patience_s + _RIVALS_LISTINGS * (time.monotonic() - began)
+            time.sleep(0.05)
+
     def settle(self) -> None:
         """Finish the write if it has committed, and otherwise stop it. Then remove the folder."""
         has_files = bool(self.names())
@@ -191,25 +222,53 @@ class Staging:
         spread: Callable[[Moves], None] | None,
     ) -> bool:
         """Old files go last: they may be the query's input, and a crash must not lose both versions."""
-        if not plan.is_in(table) and plan.can_go_on(staged, table):
-            if not staged.isdisjoint(plan.markers):  # Release 0.5.0 stored its verdict first.
-                self._mark(plan, staged)
-            if spread and self.files.s3:
-                spread(self._moves(plan.parts, staged, table))
-                table = self._stamps()
-            self._move_in(plan.parts, staged, table)
-        if not plan.is_in(table := self._stamps()):
-            if plan.can_go_on(self.names(), table):
-                raise OSError(f"some files could not be moved out of {self.path}")
-            return False  # A later write has replaced them, or someone has changed the table by hand.
+        for tries_left in reversed(range(_TRIES)):
+            if plan.is_in(table):
+                break
+            if (dropped := plan.dropped(staged, table)) is None:
+                if not tries_left or table.keys().isdisjoint(plan.markers.values()):
+                    return False  # A later write has replaced them, or someone has changed the table by hand.
+                time.sleep(_DELETING_S)
+            elif self._has_unlisted(dropped, staged, table):
+                time.sleep(_DELETING_S)  # The listing was short, or has been overtaken.
+            else:
+                for_each(self.files.delete, map(self._path_of, dropped))
+                self._delete(list(dropped.values()))
+                if plan.is_in(table, dropped):
+                    break
+                self._move_rows_in(plan, staged - dropped.keys(), table, spread)
+                if plan.is_in(table := self._stamps()):
+                    break
+            staged, table = self.names(), self._stamps()
+        else:
+            raise OSError(f"some files could not be moved out of {self.path}")
         self._delete_sources(plan.parts)
-        old = [name for name in plan.old if name in table]
-        if any(table[name] != plan.old[name] for name in old):
+        if plan.has_other_old_files(table):
             return False  # It may be a copy of the old file, or a newer one. So the markers stay.
-        self._delete(old)
+        # Our own names go even if the listing missed them.
+        self._delete([name for name, stamp in plan.old.items() if name in table or not stamp])
         if plan.receipt:
             self._move_in({STAGED_RECEIPT: plan.receipt}, staged)
         return True
+
+    def _has_unlisted(self, parts: dict[str, str], staged: set[str], table: Collection[str]) -> bool:
+        sources = [self._path_of(name) for name in parts if name not in staged]
+        targets = [f"{self.table}/{name}" for name in parts.values() if name not in table]
+        return any(map(self.files.is_file, sources + targets))
+
+    def _move_rows_in(
+        self,
+        plan: CommitPlan,
+        staged: set[str],
+        table: dict[str, str],
+        spread: Callable[[Moves], None] | None,
+    ) -> None:
+        if not staged.isdisjoint(plan.markers):  # Release 0.5.0 stored its verdict first.
+            self._mark(plan, staged)
+        if spread and self.files.s3:
+            spread(self._moves(plan.parts, staged, table))
+            table = self._stamps()
+        self._move_in(plan.parts, staged, table)
 
     def _mark(self, plan: CommitPlan, staged: set[str]) -> None:
         self._move_in(plan.markers, staged)

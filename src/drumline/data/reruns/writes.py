@@ -61,7 +61,7 @@ def write_once(
     if plan.schema is not None:
         check_keys(keys, plan.schema)
     log, folder, tag = job_log_of(session), Folder(name, options, keys), secrets.token_hex(8)
-    publish.prepare(session, folder)
+    publish.prepare(session, folder, overwrite)
     if not log.is_kept and not in_worker():  # Such a program is never started again, but its tasks may be.
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
         return _write(session, pin(plan), folder, tag, overwrite, publish.OwnTags((), own))
