@@ -13,4 +13,6 @@ These were weighed, and not built.
 
 **The choice.** An empty file in each partition gives the write and the number of its files there. On S3 it also names the write whose files it replaced. It enters and leaves through the commit's plan, whose format is unchanged. Whoever drops or restores a folder takes its slip along, so each folder is judged by itself.
 
-**The cost** is one more empty file to write, move and list for each partition. It was not timed. An independent check (a model) found that DuckDB's glob `table/*/*` now meets a slip and fails, as `table/*` always did on a receipt. It must end in `.parquet`.
+**The cost** is one more empty file to write, move and list for each partition. It was not timed. A glob on S3 makes one more request for each partition.
+
+**Where it lies.** At first it lay beside the rows, and DuckDB's `table/*/*` failed on it. On S3 it now lies one folder deeper. On a disk such a folder would fail programs that delete a partition's files one by one. But there a partition's own folder shows whether it was dropped, so the slip lies by the receipt, with a digest of the folder's path. A valid Parquet file of no rows was also weighed: after a partition is replaced by hand, its old columns would fail other libraries.

@@ -6,8 +6,6 @@
 
 **Cause.** It selected all numeric columns, and Polars' own list lacks those two types.
 
-**Fix.** None stands. Leaving the two types out was built, and undone: a program of 0.4.0 that filled Float16 features then trained on
-NaNs without a word, and its saved runs could not resume, since the selector is in their fingerprints. Both are worse than a filled
-column. No default can be like Polars and like 0.4.0.
+**Fix.** A first fix changed the selector, and was undone because saved runs have it in their fingerprints. Now the node keeps both. Digests go by the old one, and a query uses the new one if its record has the choice `fills as Polars`, which only new queries make. A program that relied on the filling now keeps its nulls, so this is an upgrade step.
 
-**Test.** `tests/data/test_one_value.py`: `test_fill_null_leaves_no_null_in_half_floats_as_in_0_4`.
+**Test.** The two `test_fill_null_*` in `tests/data/test_one_value.py`, and `tests/formats/test_fills.py`.

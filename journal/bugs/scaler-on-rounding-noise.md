@@ -1,13 +1,13 @@
-# A scaler magnifies a column of rounding noise
+# A scaler magnified a column of rounding noise
 
 **Found by** a check of the limits that the manual and the journal listed (a model).
 
 **How it showed.** A column of differences that were all about 1e-14 scaled a later 0.01 to 1.5e12.
 
-**Cause.** The scaler divides by the column's standard deviation, as it promises.
+**Cause.** Noise around any other value is tiny beside that value, and is taken for a constant. Around 0 there is nothing to compare it with.
 
-**Fix.** None is possible. Noise around 0 has the bytes of a real signal in small units, which must be scaled. Noise around any
-other value is taken for a constant.
+**Fix.** We first held that none was possible, since noise has the bytes of a signal in small units. Mostly it has not: what rounding leaves of a difference has few binary digits, and a measurement has all. So `fit` refuses a column below 2⁻¹⁰ in which most values other than 0 have at most 20 digits, or 7 in a Float32. It does not take it for a constant, since a faint signal from an integer converter looks the same. Only such tiny columns cost a second pass. A job or a stated version of an earlier release fits as before.
 
-**Test.** `tests/data/test_encoders.py`: `test_a_scaler_takes_rounding_noise_for_a_constant_and_scales_small_real_differences`
-holds both rules.
+Noise that was multiplied or divided afterwards has all its digits. Nothing tells that from a signal.
+
+**Test.** `tests/data/test_encoders.py`: `test_a_scaler_refuses_what_may_be_rounding_noise_around_zero`.

@@ -175,7 +175,6 @@ def test_a_vocabulary_takes_ids_of_all_128_bits(connected):
     assert vocabulary.transform(users(7, 2**127 + 5, 1, 2)).collect()["user"].to_list() == [3, 2, 1, 0]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("dtype", [pl.Float64, pl.Float32])
 def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypatch):
     net, tax = (pl.col("id").cast(dtype) * share for share in (0.1, 0.25))

@@ -439,10 +439,12 @@ def test_fill_null_leaves_no_null_in_half_floats_for_an_earlier_run(monkeypatch,
     assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Polars leaves out Float16 and UInt128")
-def test_fill_null_fills_the_columns_that_polars_does():
-    rows = pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16})
-    assert_frame_equal(dl.from_polars(rows).fill_null(0).collect(), rows.fill_null(0))
+@pytest.mark.parametrize("value", [0, 0.5])
+def test_fill_null_fills_the_columns_that_polars_does(value):
+    types = {"half": pl.Float16, "wide": pl.UInt128, "n": pl.Int8}
+    rows = dl.from_polars(frame := pl.DataFrame(dict.fromkeys(types, (None, 1))).cast(types))
+    for each in rows, rows.map_batches(lambda batch: batch):
+        assert_frame_equal(each.fill_null(value).collect(), frame.fill_null(value))
 
 
 def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):

@@ -163,7 +163,7 @@ def test_a_partition_that_was_replaced_by_hand_is_read(s3_store, in_s3, removed,
 @pytest.mark.parametrize("doubt", ["emptied", "of 0.6.0", "replaced twice"])
 def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, doubt, has_slip):
     in_s3.write(days(a=1), partition_by="day")
-    slips = objects_in(s3_store, "t/day=a/.drumline-slip-") if has_slip else {}
+    slips = objects_in(s3_store, "t/day=a/.drumline/") if has_slip else {}
     [(key, data)] = in_s3.parts().items()
     for _ in range(1 + (doubt == "replaced twice")):
         in_s3.write(days(b=2) if doubt == "emptied" else days(a=2), partition_by="day", overwrite=True)

@@ -384,7 +384,7 @@ def test_choosing_the_date_type_does_not_settle_day_against_month(tmp_path, opti
     [
         (["1", '"NA"', "2"], [1, None, 2]),
         (['"NA"', '"DE"'], ["NA", "DE"]),
-        (["1.5", "NaN"], [1.5, None]),
+        (["1", "NaN"], [1, None]),
         (["NaN", '"x: NaN, y"'], [None, "x: NaN, y"]),
         (["9007199254740993", "5.0"], [9007199254740993, 5]),
         (["0"] * 5_000 + ["0.25"], [0.0] * 5_000 + [0.25]),
@@ -437,7 +437,6 @@ def test_folders_that_may_have_the_day_or_the_month_first_are_refused(tmp_path):
     assert read(dl.read_csv(tmp_path, hive_schema={"day": pl.String})).rows() == [(1, "01-02-2027")]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     "values",
     [

@@ -83,7 +83,7 @@ def test_so_is_one_in_s3(s3_store):
 def test_so_is_one_of_0_6_0(tmp_path):
     for days in range(4), range(3):
         by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
-    for slip in tmp_path.glob("*/.drumline-*"):
+    for slip in tmp_path.rglob(".drumline-slip-*"):
         slip.unlink()
     assert dl.read_parquet(tmp_path).count() == 3
     next(tmp_path.glob("day=1/*.parquet")).unlink()
@@ -208,7 +208,6 @@ def test_a_functions_large_block_is_cut_into_files(tmp_path):
     assert dl.read_parquet(tmp_path).count() == rows
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_partitions_folder_has_only_its_rows(tmp_path, s3_store):
     for days in range(4), range(3):
         by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
@@ -220,7 +219,6 @@ def test_a_partitions_folder_has_only_its_rows(tmp_path, s3_store):
     assert [key[-8:] for key in s3_store.objects if key.count("/") == 2] == [".parquet"] * 3
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_partition_may_be_dropped_from_a_table_of_0_6_0_with_an_empty_folder(tmp_path):
     for days in range(4), range(1, 4):
         by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
@@ -236,7 +234,6 @@ def test_a_partition_may_be_dropped_from_a_table_of_0_6_0_with_an_empty_folder(t
         dl.read_parquet(tmp_path)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("place", ["s3", "large groups"])
 def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monkeypatch, place):
     hashes = "case when i < 200000 then i else (hash(i) >> 32)::bigint - 2147483648 end"

@@ -1,13 +1,20 @@
 """The names of slips, as release 0.7.0 leaves them in tables."""
 
-from drumline.data.io.slips import slip_at
+from drumline.data.io.slips import Slip, digest_of, slip_at
 
 NAMES = {
-    "/t/day=1/.drumline-slip-3-1-ab12": ("/t/day=1", ("ab12", 1), 3, None),
-    "s3://b/t/.drumline-slip-0-1-ab12.2-cd34": ("s3://b/t", ("ab12", 1), 0, ("cd34", 2)),
+    "day=1/.drumline/.drumline-slip-3-1-ab12": Slip("/t/day=1", ("ab12", 1), 3),
+    ".drumline-slip-0-1-ab12.2-cd34": Slip("/t", ("ab12", 1), 0, ("cd34", 2)),
+    ".drumline-slip-3-1-ab12.in-860dd813ea09efa9": Slip(
+        "/t", ("ab12", 1), 3, None, digest_of("/t/day=1", "/t")
+    ),
 }
 
 
 def test_a_slips_name_keeps_its_meaning():
-    for path, meaning in NAMES.items():
-        assert slip_at(path) == meaning and slip_at(path).path == path
+    for name, meaning in NAMES.items():
+        assert (slip := slip_at(f"/t/{name}")) == meaning and slip.path_in("/t") == name
+
+
+def test_so_does_that_of_one_beside_the_rows():
+    assert slip_at("/t/day=1/.drumline-slip-3-1-ab12") == Slip("/t/day=1", ("ab12", 1), 3)

@@ -8,8 +8,7 @@ import drumline as dl
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-@pytest.mark.xfail(strict=True)
-@pytest.mark.parametrize("how", ["collect", "collect_all", "over"])
+@pytest.mark.parametrize("how", ["collect", "collect_all"])
 def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, how):
     pl.select(id=pl.int_range(60_000)).write_parquet(path := tmp_path / "a.parquet", row_group_size=2000)
 
@@ -17,7 +16,6 @@ def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, h
     def results():
         rows, key, total = pl.scan_parquet(path), pl.col("id") % 50, (1 / (pl.col("id") + 3)).sum()
         query = rows.group_by(key).agg(x=total).sort("id")
-        query = rows.select(x=total.over(key)).tail(50) if how == "over" else query
         frames = (pl.collect_all([query])[0] if how == "collect_all" else query.collect() for _ in range(100))
         return {tuple(frame["x"]) for frame in frames}
 

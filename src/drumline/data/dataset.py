@@ -24,7 +24,7 @@ from drumline.data import advice, summary
 from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import parse_expressions, plan_errors
-from drumline.data.logical.fills import columns_to_fill
+from drumline.data.logical.fills import FillNumbers, columns_to_fill
 from drumline.data.logical.keys import (
     Keys,
     asof_keys,
@@ -119,6 +119,9 @@ class Dataset:
             filled = columns_to_fill(value, matches_supertype).fill_null(value, strategy, limit)
         except ValueError as error:
             raise PlanError(f"fill_null: {error}.") from None
+        if matches_supertype and isinstance(value, int | float):
+            former = columns_to_fill(value, True, pl.selectors.numeric()).fill_null(value)
+            return Dataset(FillNumbers((self.plan,), (filled,), (former,)))
         return self.with_columns(filled)
 
     def explode(

@@ -196,6 +196,7 @@ def read_ndjson(
     infer_schema_length: SampledRows = "auto",
     infer_schema_files: int = 10,
     ignore_errors: bool = False,
+    nan_as_null: bool | None = None,
     hive_partitioning: bool | None = None,
     hive_schema: SchemaDict | None = None,
     include_file_paths: str | None = None,
@@ -212,7 +213,9 @@ def read_ndjson(
     if infer_schema_length not in (None, "auto"):
         check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
     chosen = dict(pl.Schema(schema_overrides if isinstance(schema_overrides, Mapping) else schema or {}))
-    format = NdjsonFormat(Decoder(encoding), ignore_errors, infer_schema_length, schema is None, chosen)
+    format = NdjsonFormat(
+        Decoder(encoding), ignore_errors, infer_schema_length, schema is None, chosen, nan_as_null
+    )
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )

@@ -22,6 +22,7 @@ _LEFT_OUT = {
     "storage_options",
     # These only lift a refusal, so a run that began before there was one resumes with them.
     "last_line_end",
+    "nan_as_null",
     "repeated_headers",
     "total_rows",
 }

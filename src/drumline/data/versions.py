@@ -138,5 +138,20 @@ class Version(IntEnum):
         """Whether sums and differences of times and 128-bit integers are checked in functions too."""
         return self >= Version.V0_7
 
+    @property
+    def doubts_rounding_noise(self) -> bool:
+        """Whether `Scaler.fit` refuses a column that may be zero but for rounding."""
+        return self >= Version.V0_7
+
+    @property
+    def doubts_json_nans(self) -> bool:
+        """Whether a bare NaN among floats needs `nan_as_null`. Earlier, it was a null."""
+        return self >= Version.V0_7
+
+    @property
+    def fills_as_polars(self) -> bool:
+        """Whether a new query's `fill_null` leaves Float16 and UInt128 columns."""
+        return self >= Version.V0_7
+
 
 CURRENT = max(Version)

@@ -35,7 +35,6 @@ def count(request, tmp_path, s3_store, monkeypatch):
     return lambda **options: reader(table, storage_options=s3_store.options(**options)).count()
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_tables_log_is_read_again_after_timeouts(s3_store, count):
     asked = []
 
@@ -51,7 +50,6 @@ def test_a_tables_log_is_read_again_after_timeouts(s3_store, count):
         count(max_retries=1)
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_tables_log_is_read_with_new_keys_once_the_old_have_expired(s3_store, count):
     s3_store.refuse = lambda request: (400, "ExpiredToken") if request.signer == "granted-0" else None
     assert count(aws_role_arn="arn:aws:iam::000000000000:role/reader", aws_endpoint_url_sts=s3_store.url) == 1

@@ -4,6 +4,7 @@ import contextlib
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from fnmatch import translate
 from posixpath import basename, splitext
 from typing import Literal
@@ -14,7 +15,8 @@ from drumline.data.io.late_copies import LateCopies
 from drumline.data.io.leftovers import is_doubtful_name, is_left_out, is_leftover, is_partition
 from drumline.data.io.receipts import RECEIPT, is_within
 from drumline.data.io.s3 import S3Storage, blamed
-from drumline.data.io.slips import Slip, slip_at
+from drumline.data.io.s3_client import REQUESTS_AT_ONCE
+from drumline.data.io.slips import SLIPS_FOLDER, Slip, slip_at
 from drumline.data.io.storage import Contents, DeniedError, File, Storage
 from drumline.data.io.written_names import MARKER, PART, STAGING, is_part, marked_by
 from drumline.errors import InputError
@@ -34,7 +36,8 @@ class FolderSearch:
         self._narrowed: dict[str, dict[str, Contents]] = defaultdict(dict)  # By how the names begin.
         self.parts: set[File] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
         self.receipts: set[File] = set()  # Likewise.
-        self.slips: set[Slip] = set()  # Likewise.
+        self._slips: set[Slip] = set()  # Likewise.
+        self._slips_folders: set[str] = set()  # Likewise.
         self.markers: list[str] = []  # Of unfinished writes, likewise.
         self.stagings: list[str] = []  # Likewise.
         self._searched: set[str] = set()  # The folders whose own files were asked for.
@@ -130,10 +133,16 @@ class FolderSearch:
                 if (folder := _parent(folder)).endswith(":/"):  # It was a bucket.
                     break
 
+    def slips(self) -> set[Slip]:
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+            list(threads.map(self._list_if_allowed, self._slips_folders - self._listed.keys()))
+        paths = (path for folder in self._slips_folders for path in self._paths_in(folder))
+        return self._slips | set(filter(None, map(slip_at, paths)))
+
     def late_copies(self) -> LateCopies:
         if self._storage.is_local:
             return LateCopies(set(), set())
-        return late_copies.find(self.parts, self.markers, self.receipts, self.slips)
+        return late_copies.find(self.parts, self.markers, self.receipts, self.slips())
 
     def empty_partitions(self) -> list[str]:
         """Those that were searched, and hold at most leftovers. Their slips and receipts are noted."""
@@ -153,7 +162,8 @@ class FolderSearch:
     def _note_writes(self, contents: Contents) -> None:
         self.parts |= {file for file in contents.files if is_part(file.path)}
         self.receipts |= {file for file in contents.files if basename(file.path).startswith(RECEIPT)}
-        self.slips |= {slip for file in contents.files if (slip := slip_at(file.path))}
+        self._slips |= {slip for file in contents.files if (slip := slip_at(file.path))}
+        self._slips_folders |= {path for path in contents.folders if basename(path) == SLIPS_FOLDER}
         self.markers += [file.path for file in contents.files if marked_by(file.path)]
         self.stagings += [path for path in contents.folders if basename(path).startswith(STAGING)]
 
@@ -213,7 +223,8 @@ def _refuse_table(table: LoggedTable | None) -> None:
 
 
 def _is_empty(contents: Contents) -> bool:
-    return not contents.folders and all(is_leftover(basename(file.path)) for file in contents.files)
+    has_folders = any(basename(each) != SLIPS_FOLDER for each in contents.folders)
+    return not has_folders and all(is_leftover(basename(file.path)) for file in contents.files)
 
 
 def _parent(path: str) -> str:

@@ -22,11 +22,15 @@ SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 
+def with_nan_as(value: bytes, data: bytes) -> bytes:
+    return _TEXT_OR_NAN.sub(lambda match: match[1] or value, data)
+
+
 @contextmanager
 def without_nan(data: bytes) -> Iterator[bytes]:
-    """Python writes a missing value as NaN where other writers put null. Errors keep their lines."""
+    """With null for each bare NaN, which Polars cannot parse. Errors keep their lines."""
     has_nan = b"NaN" in data and re.search(rb"NaN\s*[,}\]]", data)
-    strict = _TEXT_OR_NAN.sub(lambda match: match[1] or b"null", data) if has_nan else data
+    strict = with_nan_as(b"null", data) if has_nan else data
     try:
         yield strict
     except RecordError as error:

@@ -12,12 +12,13 @@ from drumline.data.io.drift import OnlyNulls, folded, widen
 from drumline.data.io.numbers import MISSING, is_rounded, is_text
 from drumline.data.io.text import may_contain
 
+BARE_NAN = "\0NaN"  # Stands for one while a line is decoded.
 _MARKS = "|".join(re.escape(msgspec.json.encode(mark).decode()) for mark in MISSING)
 _MARKED = re.compile(rf":\s*({_MARKS})".encode())
 _MENDABLE = re.compile(rf'{_MARKS}|[0-9]\.0+\b|[0-9][eE]|"-?[0-9]'.encode())
 _NUMBER = re.compile(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]{1,3})?")
-_EXACT_DECODER = msgspec.json.Decoder(float_hook=Decimal)
-_EXACT_ENCODER = msgspec.json.Encoder(decimal_format="number")
+EXACT_DECODER = msgspec.json.Decoder(float_hook=Decimal)
+EXACT_ENCODER = msgspec.json.Encoder(decimal_format="number")
 _LONG_INTEGER = r"[:,\[]\s*-?[0-9]{16,}\s*[,}\]]"
 
 
@@ -96,14 +97,16 @@ def mended(line: bytes, row_type: pl.Struct) -> bytes:
     """With null for `NA` among numbers, and 5 for a quoted 5 or for 5.0 among integers."""
     if not _MENDABLE.search(line):
         return line
-    return _EXACT_ENCODER.encode(_mended(_EXACT_DECODER.decode(line), row_type)) + b"\n"
+    return EXACT_ENCODER.encode(mended_value(EXACT_DECODER.decode(line), row_type)) + b"\n"
 
 
-def _mended(value: Any, dtype: Any) -> Any:
+def mended_value(value: Any, dtype: Any) -> Any:
     if isinstance(value, dict) and isinstance(dtype, pl.Struct):
-        return value | {f.name: _mended(value[f.name], f.dtype) for f in dtype.fields if f.name in value}
-    if isinstance(value, list) and isinstance(dtype, pl.List):
-        return [_mended(item, dtype.inner) for item in value]
+        return value | {f.name: mended_value(value[f.name], f.dtype) for f in dtype.fields if f.name in value}
+    if isinstance(value, list) and isinstance(dtype, pl.List | pl.Array):
+        return [mended_value(item, dtype.inner) for item in value]
+    if value == BARE_NAN:
+        return "NaN" if dtype.is_float() else None
     if isinstance(value, str) and dtype.is_numeric() and _NUMBER.fullmatch(value):
         value = Decimal(value)
     if isinstance(value, Decimal) and dtype.is_integer() and abs(value) <= 2**53 and value == int(value):

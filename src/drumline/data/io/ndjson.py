@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, Self
 import msgspec
 import polars as pl
 
-from drumline.data.io import json_lines, times
+from drumline.data.io import json_lines, json_nans, times
 from drumline.data.io.csv_advice import on_dates
 from drumline.data.io.drift import ColumnRules
 from drumline.data.io.formats import ReadRequest
@@ -57,6 +57,7 @@ class NdjsonFormat:
     sampled_rows: SampledRows
     is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
     chosen: Mapping[str, Any]  # The types that the user gave.
+    nan_as_null: bool | None = None  # Among floats. No other type has a NaN, so there it is a null.
 
     operator = "read_ndjson"
     is_columnar = False
@@ -157,7 +158,7 @@ class NdjsonFormat:
         except pl.exceptions.PolarsError:
             with json_lines.without_nan(data) as lines:
                 if lines != data:
-                    return self._parse(lines, request, spellings)
+                    return self._with_nans(self._parse(lines, request, spellings), data, lines, request)
             data, frame = self._parse_mended(data, schema, tally)
         else:
             needed = [key for key in schema if spellings.get(key, key) in request.needed]
@@ -193,6 +194,28 @@ class NdjsonFormat:
                 json_lines.refuse_rounding(data, key, schema[key])
         for key, name in spellings.items():
             frame = frame.with_columns(frame[name].zip_with(frame[name].is_not_null(), frame[key]))
+        return frame
+
+    def _with_nans(
+        self, frame: pl.DataFrame, data: bytes, strict: bytes, request: ReadRequest
+    ) -> pl.DataFrame:
+        """The frame was parsed from `strict`, which has a null for each NaN of `data`."""
+        if request.options.takes_nan_for_null if self.nan_as_null is None else self.nan_as_null:
+            return frame
+        types = {name: frame.schema[name] for name in request.needed if json_nans.lacks_floats(frame[name])}
+        if not types:
+            return frame
+        rows = json_nans.marked_rows(data, self._objects(json_lines.lines_of(strict), Tally()))
+        for column in json_nans.parse(list(rows.values()), types):
+            if (row := json_nans.first_nan(column)) is None:
+                continue
+            if self.nan_as_null is None:
+                raise RecordError(
+                    list(rows)[row],
+                    f"the NaN in the column {column.name!r} may be a missing value, as pandas has them, or a "
+                    "float. Pass nan_as_null=True to read it as null, or nan_as_null=False to keep it.",
+                )
+            frame = frame.with_columns(column)
         return frame
 
     def _without_half_pairs(

@@ -32,6 +32,7 @@ from drumline.data.io.parquet_types import times
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, Split
+from drumline.data.io.spill_file import sparse_copy
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.watched import WatchedReads
 from drumline.data.logical.expressions import tests_of_keys
@@ -43,6 +44,7 @@ SMALL_FILE_BYTES = 256 << 10  # Read whole, and together with its neighbours.
 GROUP_BYTES = 4 * FRAME_BYTES  # Polars decodes a row group at once, so Arrow streams the larger ones.
 
 _PARQUET_NAME = re.compile(r"(?i)\.(parquet|parq|pq|pqt)(\.\w+)?$")
+_ENDING_BYTES = 8  # After the footer: its length, and `PAR1`.
 _BUFFER_BYTES = 1 << 20  # For the stored bytes of each column that Arrow decodes.
 _REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for one column, and for few.
 
@@ -338,7 +340,7 @@ class _Reader:
     def _by_arrow(
         self,
         footer: Footer,
-        stream: io.IOBase,
+        stream: io.BufferedIOBase,
         groups: Iterable[RowGroup],
         columns: list[str],
         buffer_bytes: int = _BUFFER_BYTES,
@@ -348,7 +350,18 @@ class _Reader:
             with blamed(footer.file):
                 for group in groups:
                     step = max(1, group.rows * FRAME_BYTES // max(group.decoded_bytes, FRAME_BYTES))
-                    yield from parquet_arrow.decode(footer, stream, group.number, columns, step, buffer_bytes)
+                    done, frames = (
+                        0,
+                        parquet_arrow.decode(footer, stream, group.number, columns, step, buffer_bytes),
+                    )
+                    try:
+                        for frame in frames:
+                            done += frame.height
+                            yield frame
+                    except (pa.ArrowException, OSError):
+                        if not _may_be_beyond_arrow(footer, stream, group, columns):
+                            raise
+                        yield from _whole_group(footer, stream, group, columns).slice(done).iter_slices(step)
 
         for frame in decode():
             yield self._finish(frame.slice(skipped_rows), footer.file, footer.columns)
@@ -381,6 +394,27 @@ class _Reader:
             f"dataset's {dtype}. Choose a type for all files with schema_overrides=, "
             "or read them apart and use dl.concat."
         )
+
+
+def _may_be_beyond_arrow(
+    footer: Footer, stream: io.BufferedIOBase, group: RowGroup, columns: list[str]
+) -> bool:
+    """DuckDB gives the differences of 32-bit integers up to 33 bits, which Arrow refuses."""
+    chunks = footer.chunks(group.number, footer.columns.leaves(columns))
+    has_deltas = any(
+        each.physical_type == "INT32" and "DELTA_BINARY_PACKED" in each.encodings for each in chunks
+    )
+    suits_polars = footer.suits_polars and footer.columns.int96.isdisjoint(columns)
+    return has_deltas and suits_polars and pages_are_sound(stream, group.ranges)
+
+
+def _whole_group(
+    footer: Footer, stream: io.BufferedIOBase, group: RowGroup, columns: list[str]
+) -> pl.DataFrame:
+    ending = footer.file.size - footer.metadata.serialized_size - _ENDING_BYTES, footer.file.size
+    with sparse_copy(stream, [*group.ranges, ending]) as file:
+        rows = _scan(file).select(cs.by_name(columns)).slice(group.first_row, group.rows)
+        return rows.collect(engine="streaming")
 
 
 def _is_small(portion: Portion) -> bool:

@@ -121,7 +121,13 @@ class S3Client:
         return paths if reply.get("Errors") else []
 
     def _request(self, request: Callable[[Any], T]) -> T:
-        """Pauses are drawn from the whole of a growing range, so that executors do not return in step."""
+        return self.repeat(as_s3_errors()(lambda *access: request(_botocore_client(*access))))
+
+    def repeat(self, attempt: Callable[[S3Endpoint, AccessKeys | None], T]) -> T:
+        """Until it raises no `S3Error` that may pass.
+
+        Pauses are drawn from the whole of a growing range, so that executors do not return in step.
+        """
         started, login, pause_s = time.monotonic(), self._settings.login, _FIRST_PAUSE_S
         refused: AccessKeys | None = None
         renewals, retries, has_told, is_in_doubt = 0, itertools.count(), False, False
@@ -129,8 +135,7 @@ class S3Client:
             keys = None
             try:
                 keys = current_keys(login, refused) if login else None
-                with as_s3_errors():
-                    result = request(_botocore_client(self._settings.endpoint, keys))
+                result = attempt(self._settings.endpoint, keys)
                 self._has_answered, self._has_given_up = True, False
                 _answered.add(self._settings.endpoint)
                 return result

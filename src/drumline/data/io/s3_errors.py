@@ -41,6 +41,13 @@ class NoAnswerError(S3Error):
     """The server was not reached, or its reply broke off."""
 
 
+def kind_of(status: int, code: str | None) -> type[S3Error]:
+    if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
+        return BusyError
+    kinds = dict.fromkeys((400, 401, 403), BadKeysError) | {404: NotFoundError, 412: ExistsError}
+    return kinds.get(status, S3Error)
+
+
 @contextmanager
 def as_s3_errors() -> Iterator[None]:
     from botocore import exceptions, parsers
@@ -52,15 +59,12 @@ def as_s3_errors() -> Iterator[None]:
         status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
         code = error.response.get("Error", {}).get("Code")
         message = str(error).replace(" (reached max retries: 0)", "")  # Botocore's count, not ours.
-        if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
-            raise BusyError(message) from None
         if status == 404 and error.operation_name != "HeadObject":  # Only that reply has no body.
             if code in (None, "", "404"):  # A gateway's own answer, which says nothing about the store.
                 raise NoAnswerError(message) from None
             if code == "NoSuchBucket" or error.operation_name == "ListObjectsV2":
                 raise S3Error(message) from None
-        kinds = dict.fromkeys((400, 401, 403), BadKeysError) | {404: NotFoundError, 412: ExistsError}
-        raise kinds.get(status, S3Error)(message) from None
+        raise kind_of(status, code)(message) from None
     except (
         exceptions.ConnectionError,
         exceptions.HTTPClientError,

@@ -1,17 +1,23 @@
 """The empty file by which a write says what it put in one folder, and whose files it took out.
 
-A slip goes with its folder. So it tells a lost file from a dropped partition, and a late copy from a restore.
+None lies beside a partition's rows, where other libraries' globs would meet it. On S3 it lies in a hidden
+folder there, and goes with its partition. So it tells a lost file from a dropped partition, and a late copy
+from a restore. On a disk the folder itself shows whether it was dropped, and the slip lies by the receipt.
 """
 
+import os
 import re
 from collections.abc import Iterable, Mapping
 from posixpath import dirname
 from typing import NamedTuple
 
+import xxhash
+
 from drumline.data.io.written_names import WriteId, written_by
 
 SLIP = ".drumline-slip-"
-_NAME = re.compile(rf"(.*)/{re.escape(SLIP)}(\d+)-(\d+)-(\w+)(?:\.(\d+)-(\w+))?", re.DOTALL)
+SLIPS_FOLDER = ".drumline"
+_NAME = re.compile(rf"(.*)/{re.escape(SLIP)}(\d+)-(\d+)-(\w+)(?:\.(\d+)-(\w+))?(?:\.in-(\w+))?", re.DOTALL)
 
 
 class Slip(NamedTuple):
@@ -19,21 +25,36 @@ class Slip(NamedTuple):
     write: WriteId
     parts: int
     replaced: WriteId | None = None  # Only on S3. A folder has a slip for each such write.
+    partition: str = ""  # Only on a disk: the `digest_of` the folder below this one of which it speaks.
 
-    @property
-    def path(self) -> str:
-        path = f"{self.folder}/{SLIP}{self.parts}-{self.write.attempt}-{self.write.tag}"
-        return f"{path}.{self.replaced.attempt}-{self.replaced.tag}" if self.replaced else path
+    def path_in(self, table: str) -> str:
+        name = f"{SLIP}{self.parts}-{self.write.attempt}-{self.write.tag}"
+        name += f".{self.replaced.attempt}-{self.replaced.tag}" if self.replaced else ""
+        name += f".in-{self.partition}" if self.partition else ""
+        return name if self.folder == table else f"{self.folder[len(table) + 1 :]}/{SLIPS_FOLDER}/{name}"
 
 
 def slip_at(path: str) -> Slip | None:
     if SLIP not in path or not (found := _NAME.fullmatch(path)):
         return None
+    folder, write = found[1].removesuffix(f"/{SLIPS_FOLDER}"), WriteId(found[4], int(found[3]))
     replaced = WriteId(found[6], int(found[5])) if found[5] else None
-    return Slip(found[1], WriteId(found[4], int(found[3])), int(found[2]), replaced)
+    return Slip(folder, write, int(found[2]), replaced, found[7] or "")
 
 
-def slips_of(
+def digest_of(partition: str, table: str) -> str:
+    return xxhash.xxh64_hexdigest(os.fsencode(partition[len(table) + 1 :]))
+
+
+def slips_on_disk(
+    write: WriteId, parts: Mapping[str, int], partitions: Iterable[str], table: str
+) -> list[Slip]:
+    return [
+        Slip(table, write, parts[each], None, digest_of(each, table)) for each in partitions if each != table
+    ]
+
+
+def slips_in_s3(
     write: WriteId, parts: Mapping[str, int], partitions: Iterable[str], replaced: Iterable[str]
 ) -> list[Slip]:
     """For these partitions and the folders of these replaced files. `parts` is by folder."""

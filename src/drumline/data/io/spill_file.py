@@ -1,10 +1,11 @@
-"""Arrow batches that a reader has no room for, in a file on the node's disk."""
+"""What a reader has no room for, in a file on the node's disk."""
 
 import contextlib
+import io
 import mmap
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import IO, Any
 
@@ -13,15 +14,41 @@ import pyarrow as pa
 from drumline.errors import OutOfSpaceError
 from drumline.runtime.context import current_worker, in_worker
 
+_COPIED_BYTES = 4 << 20
+
 
 @contextlib.contextmanager
 def spill_file() -> Iterator["SpillFile"]:
+    with _scratch_file() as file:
+        yield SpillFile(file)
+
+
+@contextlib.contextmanager
+def sparse_copy(stream: io.BufferedIOBase, ranges: Iterable[tuple[int, int]]) -> Iterator[str]:
+    """The path of a file that has only these ranges of the stream, each in its place."""
+    with _scratch_file() as file:
+        for start, stop in ranges:
+            file.seek(stream.seek(start))
+            for at in range(start, stop, _COPIED_BYTES):
+                _write(file, stream.read(min(_COPIED_BYTES, stop - at)))
+        yield f"/proc/self/fd/{file.fileno()}"
+
+
+def _write(file: IO[bytes], data: bytes) -> None:
+    left = memoryview(data)
+    with _using_disk():
+        while left:
+            left = left[file.write(left) :]
+
+
+@contextlib.contextmanager
+def _scratch_file() -> Iterator[IO[bytes]]:
     """It has no name, so it also goes if the process is killed."""
     with contextlib.ExitStack() as cleanup:
         with _using_disk():
             folder = current_worker().scratch if in_worker() else None
             file = cleanup.enter_context(tempfile.TemporaryFile(dir=folder, buffering=0))
-        yield SpillFile(file)
+        yield file
 
 
 class SpillFile:
@@ -34,10 +61,7 @@ class SpillFile:
         """Returns the batch's number."""
         with pa.ipc.new_stream(sink := pa.BufferOutputStream(), batch.schema) as writer:
             writer.write_batch(batch)
-        left = memoryview(sink.getvalue())
-        with _using_disk():
-            while left:
-                left = left[self._file.write(left) :]
+        _write(self._file, sink.getvalue())
         self._starts.append(self._file.tell())
         return len(self._starts) - 2
 

@@ -2,9 +2,10 @@
 
 import re
 import zlib
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import unquote
 
 import numpy as np
@@ -12,11 +13,17 @@ import polars as pl
 import pyarrow as pa
 
 from drumline.data.io.listing import absolute
-from drumline.data.io.s3_client import SCHEME
+from drumline.data.io.s3_client import SCHEME, S3Client
+from drumline.data.io.s3_credentials import AccessKeys
+from drumline.data.io.s3_errors import NoAnswerError, kind_of
+from drumline.data.io.s3_options import S3Endpoint
 from drumline.data.lake.columns import Column, column_of, types_of
-from drumline.data.lake.snapshot import Entry, Snapshot, require, s3_access, unsupported
+from drumline.data.lake.snapshot import Entry, Snapshot, require, unsupported
 from drumline.errors import InputError
 
+T = TypeVar("T")
+
+_ANSWER = re.compile(r"non-2xx status code\D*(\d{3})(?:.*?<Code>(\w+)<)?", re.DOTALL)
 _READER_VERSION = 3
 _FEATURES = {
     "columnMapping",
@@ -39,20 +46,30 @@ class DeltaTable:
     def __init__(self, path: str, version: int | None, storage_options: Mapping[str, Any]) -> None:
         self.location = absolute(unquote(path) if path.startswith("file:") else path)
         self.storage_options = storage_options
-        self._opened = self._open(version)
+        self._opened: Any = self._use(version, lambda table: table)
         self.id, self.state = str(self._opened.metadata().id), str(self._opened.version())
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_opened": None}
 
-    def _open(self, version: int | None) -> Any:
-        library = require(self.operator, "deltalake", "delta")
-        options = _library_options(self.storage_options) if self.location.startswith(SCHEME) else None
-        return library.DeltaTable(self.location, version, options)
+    def _use(self, version: int | None, work: Callable[[Any], T], opened: Any = None) -> T:
+        """The library has its own client for S3, so each further try opens the table anew."""
+        library, unused = require(self.operator, "deltalake", "delta"), [opened] if opened else []
+        if not self.location.startswith(SCHEME):
+            return work(opened or library.DeltaTable(self.location, version))
+
+        def attempt(endpoint: S3Endpoint, keys: AccessKeys | None) -> T:
+            options = _library_options(endpoint, keys)
+            with _as_s3_errors():
+                return work(unused.pop() if unused else library.DeltaTable(self.location, version, options))
+
+        return S3Client(self.storage_options).repeat(attempt)
 
     def load(self, state: str) -> Snapshot:
-        table = self._opened if self._opened and state == self.state else self._open(int(state))
-        self._opened = None
+        opened, self._opened = self._opened if state == self.state else None, None
+        return self._use(int(state), self._snapshot, opened)
+
+    def _snapshot(self, table: Any) -> Snapshot:
         self._check_features(table)
         locate = partial(_locate, table.metadata().configuration.get("delta.columnMapping.mode", "none"))
         fields, keys = pa.schema(table.schema().to_arrow()), table.metadata().partition_columns
@@ -123,8 +140,21 @@ def _bounds(
     return low, high
 
 
-def _library_options(storage_options: Mapping[str, Any]) -> dict[str, str]:
-    endpoint, keys = s3_access(storage_options)
+@contextmanager
+def _as_s3_errors() -> Iterator[None]:
+    """The library's errors have the store's answer only in their text."""
+    try:
+        yield
+    except Exception as error:
+        message = re.sub(r"\s*\n\s*\S*↳\S* ", ": ", str(error)).strip()
+        if answer := _ANSWER.search(message):
+            raise kind_of(int(answer[1]), answer[2])(message) from None
+        if "Generic S3 error" in message:
+            raise NoAnswerError(message) from None
+        raise
+
+
+def _library_options(endpoint: S3Endpoint, keys: AccessKeys | None) -> dict[str, str]:
     options = {
         "aws_region": endpoint.region or "us-east-1",
         "aws_endpoint_url": endpoint.url,

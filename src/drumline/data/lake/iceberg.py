@@ -12,10 +12,12 @@ import polars as pl
 import pyarrow as pa
 
 from drumline.data.io.listing import absolute
+from drumline.data.io.s3 import S3Storage
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.storage import File
 from drumline.data.lake.columns import column_of, id_of, types_of
-from drumline.data.lake.snapshot import Entry, Snapshot, require, s3_access, unsupported
+from drumline.data.lake.iceberg_files import S3Files
+from drumline.data.lake.snapshot import Entry, Snapshot, require, unsupported
 from drumline.errors import InputError, PlanError
 
 # The library's names for storage options, after `s3.` or `client.`.
@@ -47,6 +49,8 @@ class IcebergTable:
             raise PlanError(f"read_iceberg: needs a pyiceberg table or a path, not {type(table).__name__}.")
         self._metadata, self._io, self.storage_options = table.metadata, table.io, storage_options
         self.location, self.id = absolute(table.location()), str(table.metadata.table_uuid)
+        if self.location.startswith(SCHEME):
+            self._io = S3Files(S3Storage(storage_options))
         scan = table.scan(snapshot_id=snapshot_id)
         # A change of columns makes no snapshot.
         schema, snapshot = scan.projection(), scan.snapshot()
@@ -91,20 +95,15 @@ class IcebergTable:
 
 
 def _open(library: Any, path: str, storage_options: Mapping[str, Any]) -> Any:
-    properties: dict[str, str | None] = {}
-    if path.startswith(SCHEME) or storage_options:
-        endpoint, keys = s3_access(storage_options)
-        properties = {"endpoint": endpoint.url, "region": endpoint.region or "us-east-1"}
-        properties["force-virtual-addressing"] = str(endpoint.is_virtual_hosted)
-        properties["anonymous"] = None if keys else "true"
-        if keys:
-            properties |= {"access-key-id": keys.access_key, "secret-access-key": keys.secret_key}
-            properties["session-token"] = keys.token
-    given = {f"s3.{name}": value for name, value in properties.items() if value}
+    from pyiceberg.catalog.noop import NoopCatalog
+    from pyiceberg.serializers import FromInputFile
+
+    io = S3Files(S3Storage(storage_options)) if path.startswith(SCHEME) else library.load_file_io({}, path)
     try:
         if not path.endswith(".metadata.json"):
-            path = _newest_metadata(library.load_file_io(given, path), f"{path}/metadata")
-        return library.StaticTable.from_metadata(path, given)
+            path = _newest_metadata(io, f"{path}/metadata")
+        metadata = FromInputFile.table_metadata(io.new_input(path))
+        return library.StaticTable(("static", path), metadata, path, io, NoopCatalog("static"))
     except FileNotFoundError:
         raise InputError(
             f"{path}: it is no metadata file, and no folder with metadata/version-hint.text. Only the "

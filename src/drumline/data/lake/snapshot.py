@@ -7,8 +7,6 @@ from typing import Any, NamedTuple, Protocol
 
 import polars as pl
 
-from drumline.data.io.s3_credentials import AccessKeys, current_keys
-from drumline.data.io.s3_options import S3Endpoint, settings_of
 from drumline.data.io.storage import File
 from drumline.data.lake.columns import Column
 from drumline.errors import InputError, PlanError
@@ -56,9 +54,3 @@ def require(operator: str, library: str, extra: str) -> Any:
 
 def unsupported(table: Table, feature: str, advice: str) -> InputError:
     return InputError(f"{table.location}: the table uses {feature}, which {table.operator} lacks. {advice}")
-
-
-def s3_access(storage_options: Mapping[str, Any]) -> tuple[S3Endpoint, AccessKeys | None]:
-    """The libraries are given these, so that they reach the same store as the executors, as the same user."""
-    settings = settings_of(storage_options)
-    return settings.endpoint, current_keys(settings.login) if settings.login else None

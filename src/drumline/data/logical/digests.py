@@ -26,6 +26,7 @@ import xxhash
 
 from drumline.data.logical import set_variables
 from drumline.data.logical.code_forms import Syntax, assignments, code_form, digesting_as
+from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
@@ -89,6 +90,7 @@ class Digester:
         return sorted(self.form(item) for item in items)
 
     def _compound(self, value: Any) -> str:
+        value = value.as_before() if type(value) is FillNumbers else value
         kind = type(value)
         if kind in (list, tuple, Syntax):
             return self.combine("sequence", value)

@@ -6,6 +6,8 @@ from typing import Any
 import polars as pl
 import polars.selectors as cs
 
+from drumline.data.logical.plan import WithColumns
+
 # Subclasses come before their bases.
 _COLUMNS_BY_KIND = {
     bool: cs.boolean(),
@@ -17,12 +19,23 @@ _COLUMNS_BY_KIND = {
     dt.time: cs.time(),
     dt.timedelta: cs.duration(),
 }
+_NUMBERS = cs.numeric() - cs.by_dtype(pl.Float16, pl.UInt128)  # Polars' own list lacks these.
 
 
-def columns_to_fill(value: Any, matches_supertype: bool) -> pl.Expr:
+class FillNumbers(WithColumns):
+    """`fill_null` with a number. Earlier releases filled every numeric column, and their runs still do."""
+
+    former: tuple[pl.Expr, ...]
+
+    def as_before(self) -> WithColumns:
+        """It also stands for this node in digests, so that those runs are recognised."""
+        return WithColumns(self.inputs, self.former)
+
+
+def columns_to_fill(value: Any, matches_supertype: bool, numbers: cs.Selector = _NUMBERS) -> pl.Expr:
     """As in Polars, a plain value fills the columns of its own kind, and anything else fills all."""
     kind = next((kind for kind in _COLUMNS_BY_KIND if isinstance(value, kind)), None)
     if kind is None:
         return pl.all()
-    columns = cs.numeric() if matches_supertype and kind in (int, float) else _COLUMNS_BY_KIND[kind]
+    columns = numbers if matches_supertype and kind in (int, float) else _COLUMNS_BY_KIND[kind]
     return (columns | cs.by_dtype(pl.Null)).as_expr()

@@ -11,6 +11,7 @@ from drumline.data.io.source import Source
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.expressions import has_function
+from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
@@ -39,6 +40,7 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     nodes.Unique: ("unique", ("subset", "keep")),
     nodes.WithColumns: ("with_columns", ("expressions",)),
     nodes.WithRowIndex: ("with_row_index", ("name", "offset")),
+    FillNumbers: ("with_columns", ("former",)),
     GroupWindow: ("group_window", _WINDOW_SETTINGS),
     JoinAsof: (
         "join_asof",

@@ -17,6 +17,7 @@ from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
 from drumline.data.logical.expressions import column_names, conjuncts
 from drumline.data.logical.fences import share_functions, with_fences
+from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.fingerprint import calls_function, calls_functions
 from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
@@ -37,9 +38,11 @@ MAX_PUSH_DEPTH = 64
 MAX_SCANS = 4  # A columnar source with more uses in a query is read once and stored.
 
 
-def optimize(plan: Plan, wanted: Wanted = None, version: Version = CURRENT) -> Plan:
+def optimize(
+    plan: Plan, wanted: Wanted = None, version: Version = CURRENT, fills_as_polars: bool = True
+) -> Plan:
     """A rewrite that alters blocks must depend on the `version` of the query's record."""
-    plan, splits_filters = _lower(plan, version), not version.is_old
+    plan, splits_filters = _lower(plan, version, fills_as_polars), not version.is_old
     plan = with_wide_windows(plan) if version.checks_overflow else plan
     plan = rebuild(plan, partial(_with_checked_arithmetic, version)) if version.checks_arithmetic else plan
     plan = with_fences(plan, version) if version.has_one_value else plan
@@ -95,7 +98,7 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan, version: Version) -> Plan:
+def _lower(plan: Plan, version: Version, fills_as_polars: bool) -> Plan:
     apart: dict[Plan, Plan] = {}
     draws: dict[tuple[Plan, int], Plan] = {}
 
@@ -144,6 +147,8 @@ def _lower(plan: Plan, version: Version) -> Plan:
     def lower_and_number(old: Plan, node: Plan) -> Plan:
         if isinstance(old, KeySplit) and version.has_one_value:
             refuse_if_renamed(old)
+        if isinstance(node, FillNumbers):
+            node = nodes.WithColumns(node.inputs, node.expressions) if fills_as_polars else node.as_before()
         node = with_own_draws(old, node) if version.nests_splits else node
         node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
         object.__setattr__(node, "position", next(positions))

@@ -69,7 +69,8 @@ class ReadSplit:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
         options = ScanOptions(True, True, key_test, ranges, context.version.parses_plain_lines)
-        return PLAIN_SCAN if context.version.is_old else options
+        options = PLAIN_SCAN if context.version.is_old else options
+        return options._replace(takes_nan_for_null=not context.version.doubts_json_nans)
 
 
 def is_text(source: Source) -> bool:

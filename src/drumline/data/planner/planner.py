@@ -45,7 +45,7 @@ from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import Query, together
-from drumline.data.planner.record import KEYS_BY_VALUE
+from drumline.data.planner.record import FILLS_AS_POLARS, KEYS_BY_VALUE
 from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
@@ -78,7 +78,8 @@ async def plan_last_stage(
     old_splits.check_short_years(query)
     if query.version.draws_by_values:
         await old_draws.learn_stored_orders(query)
-    plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version)
+    fills_as_polars = FILLS_AS_POLARS in query.saved.choices
+    plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version, fills_as_polars)
     keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, limits = properties(plan, is_kept), {plan: limit}
