@@ -22,6 +22,6 @@ def test_a_record_says_whether_half_floats_are_filled(connected, choices):
         saved = record.encode_blob(7, [], record.QueryRecord(7, choices, [b""]))
         return record.decode(record_of(rows.plan, saved)).outputs
 
-    rows = dl.range(5).select(half=pl.when(pl.col("id") > 2).then("id").cast(pl.Float16))
-    wanted = rows.with_columns(pl.col("half") if choices else pl.col("half").fill_null(0))
+    rows = dl.range(5).select(id=pl.when(pl.col("id") > 2).then("id").cast(pl.Float16))
+    wanted = rows.with_columns(pl.col("id") if choices else pl.col("id").fill_null(0))
     assert blocks(rows.fill_null(0)) == blocks(wanted)
