@@ -137,3 +137,26 @@ def test_a_leader_that_stops_without_its_backup_exits_with_1(make_cluster, tmp_p
     shutil.rmtree(backup)
     os.kill(c.status()["controllers"][0]["pid"], signal.SIGTERM)
     assert leader.wait(check=False).returncode == 1
+
+
+def test_a_leader_that_loses_its_term_before_its_last_sync_exits_with_1(make_cluster, tmp_path):
+    c, addresses = make_cluster(up=False), ports.choose_addresses(3)
+    c.env |= {
+        "DRUMLINE_TOKEN": "a made-up token that is long enough",
+        "DRUMLINE_ADDRESS": ",".join(addresses),
+    }
+    c.cli("backup", "init", backup := tmp_path / "backup")
+    options = f"--peers={','.join(addresses)}", f"--backup={backup}"
+    with ports.claim(addresses):
+        trio = {
+            address: c.start_cli("controller", f"--dir=c{at}", f"--address={address}", *options)
+            for at, address in enumerate(addresses)
+        }
+        wait_for(lambda: not c.cli("backup", "sync", check=False).returncode, "a leader")
+        wait_for(lambda: len(c.status()["controllers"]) == 3, "all controllers")
+    *others, leader = sorted(c.status()["controllers"], key=lambda each: each["leader"])
+    shutil.rmtree(backup)  # So that the sync lasts.
+    for each in leader, *others:
+        os.kill(each["pid"], signal.SIGTERM)
+    done = trio[leader["address"]].wait(check=False)
+    assert done.returncode == 1 and "stopping, though" in done.stderr
