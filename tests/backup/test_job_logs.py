@@ -7,11 +7,12 @@ from drumline.control.backup.job_logs import HANDOVER_S, MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.backup_messages import BeginOnce
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
-from drumline.protocol.control_messages import CancelJob, GetRun, OpenRun
+from drumline.protocol.control_messages import CancelJob, DriverEnded, GetRun, OpenRun
 from drumline.protocol.job_log_messages import log_secret
 from drumline.rpc.frames import FencedError
 from tests.backup.test_confirmations import finish, sync
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
+from tests.control.test_doubted_records import confirm, listen, roll_back, snapshot
 
 
 @pytest.fixture
@@ -232,3 +233,17 @@ def test_a_job_that_records_nothing_writes_nothing(cluster):
     before = dict(cluster.backup.logs)
     cluster.wait(30)
     assert cluster.backup.logs == before and cluster.status().jobs[0].state == "running"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a confirmation starts every job again")
+def test_a_retry_on_old_records_takes_the_calls_that_they_lack_from_the_backup(cluster):
+    program = begin(cluster, b"a")
+    disk = snapshot(cluster)
+    program.call(NoteCall(program.caller, 1, b"an append"))
+    listen(cluster)
+    roll_back(cluster, disk, cluster.nodes), cluster.work()
+    cluster.send(DriverEnded(program.caller, None), cluster.nodes["n0"].peer).result()
+    assert confirm(cluster)
+    cluster.work(), cluster.wait(5), sync(cluster)
+    assert notes(begin(cluster)) == [b"a", b"an append"]
+    assert notes(begin(Cluster(cluster.backup))) == [b"a", b"an append"]

@@ -6,7 +6,7 @@ import pytest
 from drumline.control import schema
 from drumline.control.controller import NEWCOMERS_WAIT_S
 from drumline.control.records.interface import RESTORED_KEY
-from drumline.errors import ClusterUnavailableError
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import NoteCall
 from drumline.protocol.control_messages import Witness
@@ -276,3 +276,20 @@ def test_a_program_does_not_start_again_on_records_that_lack_one_of_its_calls(tr
     bench.wait(5)
     [job] = bench.status().jobs
     assert job.node is None and "confirm-records" in job.waiting_for
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a confirmation starts every job again")
+def test_a_confirmation_starts_no_job_whose_calls_may_be_missing():
+    program = (bench := Bench()).submitted(key="night")
+    disk = snapshot(bench)
+    program.call(NoteCall(program.caller, 7, b"an append"))
+    listen(bench)
+    roll_back(bench, disk, bench.nodes)
+    bench.send(messages.DriverEnded(program.caller, None), bench.nodes["n0"].peer).result()
+    assert confirm(bench)
+    bench.wait(5)
+    [job] = bench.status().jobs
+    assert job.state == "failed" and "lack some of its calls" in job.error
+    with pytest.raises(Error, match="another key"):
+        bench.submit(key="night").result()
+    bench.submit(key="another").result()
