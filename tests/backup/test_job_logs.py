@@ -235,13 +235,12 @@ def test_a_job_that_records_nothing_writes_nothing(cluster):
     assert cluster.backup.logs == before and cluster.status().jobs[0].state == "running"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a confirmation starts every job again")
 def test_a_retry_on_old_records_takes_the_calls_that_they_lack_from_the_backup(cluster):
     program = begin(cluster, b"a")
     disk = snapshot(cluster)
     program.call(NoteCall(program.caller, 1, b"an append"))
     listen(cluster)
-    roll_back(cluster, disk, cluster.nodes), cluster.work()
+    roll_back(cluster, disk, cluster.nodes)
     cluster.send(DriverEnded(program.caller, None), cluster.nodes["n0"].peer).result()
     assert confirm(cluster)
     cluster.work(), cluster.wait(5), sync(cluster)

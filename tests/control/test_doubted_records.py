@@ -278,7 +278,6 @@ def test_a_program_does_not_start_again_on_records_that_lack_one_of_its_calls(tr
     assert job.node is None and "confirm-records" in job.waiting_for
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a confirmation starts every job again")
 def test_a_confirmation_starts_no_job_whose_calls_may_be_missing():
     program = (bench := Bench()).submitted(key="night")
     disk = snapshot(bench)

@@ -91,6 +91,7 @@ class JobRecord(Record):
     retried_at: float | None = None
     first_id: str = ""  # If it began on another cluster.
     follows: str = ""  # Who wrote the log in the backup that it was adopted from.
+    may_lack_calls: bool = False  # A node has heard of more than the records have.
 
     @property
     def has_open_key(self) -> bool:

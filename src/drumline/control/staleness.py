@@ -124,6 +124,8 @@ def catch_up(report: Register, state: ClusterState) -> None:
     if not is_given_up(report, state):
         doubt = doubt_records(f"node {report.node.id} knows more than they do, as {sign}", state)
         doubt.epoch = max(doubt.epoch, report.witness.epoch if report.witness else 0)
+        if report.witness and report.witness.deeds > cluster.deeds:
+            state.jobs.doubt_calls()
     if report.highest_term > state.term or _is_other_term(report, state):
         state.skip_term(report.highest_term)
     state.outbox.skip_to(_highest_revision(report))

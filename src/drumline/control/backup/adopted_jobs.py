@@ -13,7 +13,7 @@ from drumline.protocol.types import Program
 def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) -> None:
     """Raises `Error`, and changes nothing, if a retry could do finished work again."""
     own = state.jobs.with_key(key)
-    if not found.writer or (own and found.is_own):
+    if not found.writer or (own and found.is_own and not own.record.may_lack_calls):
         return
     if found.problem:
         raise _refusal(key, found.problem)

@@ -231,7 +231,8 @@ class JobLogs:
         for job in keyed:
             log = self._logs[job.id]
             listed = view.listing.logs.get(_digests(job)[0], {}) if view else {}
-            if log.is_lost or (listed and not jobs.may_start(job.id)):  # Its records may be the older.
+            may_be_older = not jobs.may_start(job.id) or (job.may_lack_calls and not log.wanted)
+            if log.is_lost or (listed and may_be_older):
                 continue
             is_damaged = log.listings < self._backups.listings and not log.files.items() <= listed.items()
             if is_damaged or log.wanted > log.confirmed or log.outline != self._outline(job):
