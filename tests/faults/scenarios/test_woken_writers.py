@@ -242,8 +242,11 @@ def test_a_program_that_is_cut_off_without_silence_has_ended_before_its_successo
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off node ends only its programs")
-def test_a_task_whose_node_is_cut_off_has_ended_before_its_successor_runs(make_hosts):
-    _, node = start(cluster := make_hosts(), "task")
+@pytest.mark.parametrize("who", ["task", "actor", "member"])
+def test_a_worker_whose_node_is_cut_off_has_ended_before_its_successor_runs(make_hosts, who):
+    cluster = make_hosts(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
+    _, node = start(cluster.up(), who)
     cluster.cut_off(node)
     seen = cluster.work / "seen"
     assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
