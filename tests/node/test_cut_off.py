@@ -1,12 +1,15 @@
-"""A node without a leader ends its programs only if it is the one that is cut off."""
+"""A node without a leader ends its work only if it is the one that is cut off."""
 
 import asyncio
 import contextlib
 import socket
+from collections import Counter
 
 import pytest
 
+from drumline.control.peers import Peers
 from drumline.node.cut_off import SILENT_LOOKS, CutOffWatch
+from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import GetTimeWithLeader
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.auth import Gate
@@ -14,27 +17,61 @@ from drumline.rpc.connection import Routes, serve
 from tests.node.harness import KEY, until, with_rig
 
 
+def start_peer(kind, serving):
+    async def answer(*_):
+        return await asyncio.Event().wait() if kind == "silent" else 60.0 * (kind == "led")
+
+    if kind == "refusing":  # The port stays bound, so that no other test's server takes it.
+        (ended := serving.enter_context(socket.socket())).bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{ended.getsockname()[1]}"
+    (routes := Routes()).add(GetTimeWithLeader, answer)
+    serving.callback((server := serve(Gate(KEY, "127.0.0.1"), routes)).close)
+    return server.address
+
+
 @pytest.mark.parametrize(
-    ("peer", "is_cut_off"),
-    [("is silent", True), ("has a leader", True), ("has none", False), ("has ended", False), (None, False)],
+    ("peers", "besides", "is_cut_off"),
+    [
+        ("silent", "", True),
+        ("led", "", True),
+        ("leaderless", "", False),
+        ("refusing", "", False),
+        ("", "", False),
+        ("refusing", "on another host", True),
+        ("silent leaderless", "", False),
+        ("silent silent leaderless", "", True),
+        ("silent silent leaderless", "in an election", False),
+        ("led leaderless", "in an election", True),
+    ],
 )
 @with_rig
-async def test_it_goes_by_its_peers(rig, monkeypatch, peer, is_cut_off):
-    async def answer(*_):
-        return await asyncio.Event().wait() if peer == "is silent" else 60.0 * (peer == "has a leader")
-
-    async def list_nodes():
-        return [own, NodeInfo("n1", 1, address, "", "h1", 1, 0)] if peer else [own]
-
-    (routes := Routes()).add(GetTimeWithLeader, answer)
-    own, watch, looks = NodeInfo("n0", 1, "", "", "h0", 1, 0), CutOffWatch(KEY), []
+async def test_it_goes_by_its_peers(rig, monkeypatch, peers, besides, is_cut_off):
+    own_host, looks = "127.0.0.2" if besides == "on another host" else "127.0.0.1", []
+    watch = CutOffWatch(KEY, own_host, lambda: besides == "in an election")
     monkeypatch.setattr(watch, "_has_lost_leader", lambda: not looks.append(None))
     with contextlib.ExitStack() as serving:
-        serving.callback((server := serve(Gate(KEY, "127.0.0.1"), routes)).close)
-        address = server.address
-        if peer == "has ended":  # The port refuses, and stays bound so that no other test's server takes it.
-            (ended := serving.enter_context(socket.socket())).bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{ended.getsockname()[1]}"
-        waiting = asyncio.create_task(watch.wait(own, list_nodes))
-        await until(lambda: waiting.done() or len(looks) > 3 * SILENT_LOOKS)
+        watch.heard = Heard(0, 0, peers=[start_peer(kind, serving) for kind in peers.split()])
+        waiting = asyncio.create_task(watch.wait(lambda: True))
+        await until(lambda: waiting.done() or len(looks) > 2 * SILENT_LOOKS)
         assert waiting.cancel() != is_cut_off
+
+
+def test_a_leader_that_still_awaits_nodes_is_not_held_against_them(monkeypatch):
+    watch = CutOffWatch(KEY, "", bool)
+    monkeypatch.setattr(watch, "_has_lost_leader", bool)
+    for second in range(10):
+        watch.note_answer(second)
+    assert watch.time_with_leader_s == 9
+    watch.heard = Heard(0, 0, awaits_nodes=True)
+    assert watch.time_with_leader_s == 0
+
+
+@pytest.mark.parametrize(("hosts", "each", "asked"), [(1, 1, 0), (1, 3, 2), (2, 4, 1), (6, 1, 5), (300, 2, 5)])
+def test_peers_are_on_other_hosts_and_none_is_asked_by_many(hosts, each, asked):
+    nodes = [NodeInfo(f"n{at}", 1, f"{at % hosts}:{at}", "", str(at % hosts), 1, 0) for at in range(hosts * each)]
+    peers, askers = Peers(nodes), Counter()
+    for node in nodes:
+        askers.update(own := set(peers.of(node)))
+        assert len(own) == asked and node.address not in own
+        assert hosts == 1 or not any(address.startswith(f"{node.host}:") for address in own)
+    assert max(askers.values(), default=0) <= asked * each

@@ -1,40 +1,39 @@
-"""Tells a node without a leader whether it is the one that is cut off."""
+"""Tells a node without a leader whether it is the one that is cut off. See journal/cut-off-nodes.md."""
 
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+from functools import partial
 
 from drumline import linux
 from drumline.errors import Error
 from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import GetTimeWithLeader
 from drumline.protocol.leader_link import PING_TIMEOUT_S
-from drumline.protocol.types import NodeInfo
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import connect
 from drumline.rpc.retry import every
+from drumline.rpc.sockets import split_address
 
-PEERS_ASKED = 5
-LISTING_S = 10.0
 LOOK_S, SILENT_LOOKS = 0.25, 8  # They are counted, not timed: while the whole node is paused there are none.
-REPORTED_BY_S = 3.0  # A leader of this age has given up on the nodes that it has not heard from.
-
-ListsNodes = Callable[[], Awaitable[list[NodeInfo]]]
+REJOINED_BY_S = 3.0  # A node that can reach a peer's leader has done so by then.
 
 
 class CutOffWatch:
-    """A node is cut off if its peers are silent too, or have a leader. With no peers, it cannot know."""
+    """A node is cut off if a peer has a leader, or if it reaches neither most nodes nor most controllers."""
 
-    def __init__(self, key: bytes) -> None:
-        self._key = key
+    def __init__(self, key: bytes, own_host: str, reaches_most_controllers: Callable[[], bool]) -> None:
+        self._key, self._own_host, self._reaches_most_controllers = key, own_host, reaches_most_controllers
         self.heard = Heard(0, 0)
         self._answered_at = self._answered_since = -math.inf
-        self._peers: list[str] = []
 
     @property
     def time_with_leader_s(self) -> float:
-        return 0.0 if self._has_lost_leader() else self._answered_at - self._answered_since
+        """A new leader counts only once it has given up on the nodes that it has not heard from."""
+        if self._has_lost_leader() or self.heard.awaits_nodes:
+            return 0.0
+        return self._answered_at - self._answered_since
 
     def note_answer(self, asked_at: float) -> None:
         """From any thread."""
@@ -42,49 +41,41 @@ class CutOffWatch:
             self._answered_since = asked_at
         self._answered_at = max(self._answered_at, asked_at)
 
-    async def wait(self, own: NodeInfo, list_nodes: ListsNodes) -> None:
+    async def wait(self, has_work: Callable[[], bool]) -> None:
         """Returns once it is cut off and its lease has run out. The leader starts no successor sooner."""
-        with BackgroundTasks() as tasks:
-            tasks.spawn(self._keep_peers(own, list_nodes))
-            async for _ in every(LOOK_S):
-                if self._has_lost_leader() and self._peers and await self._is_cut_off():
-                    return
-
-    async def _keep_peers(self, own: NodeInfo, list_nodes: ListsNodes) -> None:
-        """Those of its own host would be cut off with it."""
-        while True:
-            with contextlib.suppress(Error):
-                others = [node for node in await list_nodes() if node.id != own.id]
-                afar = {node.host: node for node in others if node.host != own.host}
-                self._peers = [node.address for node in afar.values() or others][:PEERS_ASKED]
-            await asyncio.sleep(LISTING_S)
+        async for _ in every(LOOK_S):
+            if self._has_lost_leader() and self.heard.peers and has_work() and await self._is_cut_off():
+                return
 
     def _has_lost_leader(self) -> bool:
         return linux.boot_s() - self._answered_at > PING_TIMEOUT_S + self.heard.rest_s
 
     async def _is_cut_off(self) -> bool:
         """False once a leader answers."""
-        answers: list[float] = []
-        looks = silent_looks = 0
+        answers: dict[str, float] = {}
+        look, last_heard = 0, dict.fromkeys(self.heard.peers, 0)
         with BackgroundTasks() as tasks:
-            for peer in self._peers:
-                tasks.spawn(self._keep_asking(peer, answers.append))
+            for peer in last_heard:
+                tasks.spawn(self._keep_asking(peer, partial(answers.__setitem__, peer)))
             while self._has_lost_leader():
-                looks, silent_looks = looks + 1, 0 if answers else silent_looks + 1
-                is_alone = silent_looks > SILENT_LOOKS or max(answers, default=0) >= REPORTED_BY_S
+                last_heard |= dict.fromkeys(answers, look := look + 1)
+                silent = sum(look - at > SILENT_LOOKS for at in last_heard.values())
+                is_outnumbered = 2 * silent > len(last_heard) and not self._reaches_most_controllers()
+                is_left_out = max(answers.values(), default=0) >= REJOINED_BY_S and look > SILENT_LOOKS
                 is_late = linux.boot_s() > self._answered_at + self.heard.ward_lease_s
-                if is_alone and is_late and looks > SILENT_LOOKS:
+                if is_late and (is_outnumbered or is_left_out):
                     return True
                 answers.clear()
                 await asyncio.sleep(LOOK_S)
         return False
 
     async def _keep_asking(self, peer: str, on_answer: Callable[[float], None]) -> None:
+        is_near = split_address(peer)[0] == self._own_host  # Another host's refusal may be a firewall's.
         async for _ in every(LOOK_S / 2):
             try:
                 with contextlib.closing(await connect(peer, self._key)) as connection:
                     async for _ in every(LOOK_S / 2):
                         on_answer(await connection.call(GetTimeWithLeader()))
             except Error as error:
-                if isinstance(error.__context__, ConnectionRefusedError):  # Its host has answered.
+                if is_near and isinstance(error.__context__, ConnectionRefusedError):
                     on_answer(0)

@@ -21,7 +21,7 @@ from drumline.node.interpreters import Interpreters
 from drumline.node.membership import LeaderSession
 from drumline.node.memory_watch import MemoryWatch
 from drumline.node.paths import states_of
-from drumline.node.processes import Processes
+from drumline.node.processes import Process, Processes
 from drumline.node.profiler import Profiler
 from drumline.node.programs.drivers import Drivers
 from drumline.node.sampler import Sampler
@@ -35,7 +35,6 @@ from drumline.protocol.control_messages import (
     Heard,
     Heartbeat,
     LeaseEnded,
-    ListNodes,
     Processor,
     Register,
 )
@@ -146,7 +145,7 @@ class NodeDaemon:
             membership.call,
         )
         self._drivers.on_done = self._drop_scratch
-        self._cut_off = CutOffWatch(key)
+        self._cut_off = CutOffWatch(key, self._advertise, membership.reaches_most_controllers)
         self._watching: asyncio.Task[None] | None = None
         self._usage = Usage(folder.path)
         self._profiler = Profiler(self._processes, self._workers, self._drivers)
@@ -270,13 +269,18 @@ class NodeDaemon:
         self._wards.renew(alive_at)
         self._cut_off.note_answer(alive_at)
 
-    async def _end_programs_if_cut_off(self) -> None:
-        """Their ends are reported as any kill is, in case no leader has started them again."""
+    async def _end_work_if_cut_off(self) -> None:
+        """Each end is reported as any kill is, in case no leader has started a successor."""
         while True:
-            await self._cut_off.wait(self._info, lambda: self._membership.call(ListNodes()))
-            for process in filter(None, map(self._drivers.process_of, self._drivers.callers)):
-                log.warning("ending the program with pid %d, since this node is cut off", process.pid)
+            await self._cut_off.wait(lambda: bool(self._replaceable()))
+            for process in self._replaceable():
+                log.warning("ending process %d, since this node is cut off", process.pid)
                 process.kill()
+
+    def _replaceable(self) -> list[Process]:
+        """On a lone host, the leader itself ends the workers that it replaces."""
+        workers = self._workers.processes().values() if self._wards.guards_all else ()
+        return [*filter(None, map(self._drivers.process_of, self._drivers.callers)), *workers]
 
     def _report_lease_end(self, lease: str) -> None:
         ailments = self._checkup.ailments
@@ -307,8 +311,8 @@ class NodeDaemon:
         self._attempts.announce(order.attempts)
         self._workers.assign(order.leases, order.abort_reasons)
         self._drivers.assign(order.drivers)
-        if order.drivers:
-            self._watching = self._watching or self._tasks.spawn(self._end_programs_if_cut_off())
+        if order.drivers or order.leases:
+            self._watching = self._watching or self._tasks.spawn(self._end_work_if_cut_off())
         elif self._watching:
             self._watching.cancel()
             self._watching = None

@@ -76,6 +76,9 @@ class LeaderSession:
         """It has found a leader, and puts off asking whether it has been declared dead."""
         return time.monotonic() < self._probation_until
 
+    def reaches_most_controllers(self) -> bool:
+        return bool(self._link and self._link.reaches_most_controllers)
+
     def obey(self, order_type: type[Request[Any]], handler: Callable[[Any], object]) -> None:
         """Handle an order if it comes from the leader that the node follows, in its highest term."""
 

@@ -59,8 +59,15 @@ class LeaderLink:
         self._refusal: Error | None = None
         # Kept while there is no leader, or every node would shake hands with each ten times a second.
         self._standbys: dict[str, Connection] = {}
+        self._answered_at: dict[str, float] = {}
         self._ping, self._tasks = ping, BackgroundTasks()
         self._tasks.spawn(self._keep_connected())
+
+    @property
+    def reaches_most_controllers(self) -> bool:
+        """While it has no leader: whether enough have just answered to elect one."""
+        since = time.monotonic() - PING_TIMEOUT_S - PING_INTERVAL_S
+        return 2 * sum(at > since for at in self._answered_at.values()) > len(set(self._addresses))
 
     async def wait(self, timeout_s: float | None = LEADER_TIMEOUT_S) -> Connection:
         """Return the leader's connection. Raises `ClusterUnavailableError` if none leads for that long."""
@@ -184,6 +191,7 @@ class LeaderLink:
                 if connection is None or connection.closed:
                     connection = await connect(address, self._key, self._routes)
                 leader = await connection.call(FindLeader(BUILD))
+            self._answered_at[address] = time.monotonic()
             if leader.build != BUILD:
                 raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))
             if leader.is_lone and len(set(self._addresses)) > 2:
@@ -198,6 +206,7 @@ class LeaderLink:
             self._problem = str(error)
             if connection and isinstance(error, NotLeaderError) and not self._refusal:
                 self._standbys[address], connection = connection, None
+                self._answered_at[address] = time.monotonic()
         except TimeoutError:
             self._problem = f"{address} did not answer"
         finally:

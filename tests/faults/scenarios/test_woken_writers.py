@@ -218,6 +218,26 @@ def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs
     assert has_ended
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal passes for the node's end")
+def test_a_program_behind_a_firewall_that_rejects_the_leader_has_ended_before_its_successor_runs(make_hosts):
+    _, node = start(cluster := make_hosts(), "program")
+    cluster.hide_from_leader(node)
+    cluster.namespace(node).drop("input", [cluster._ip(id) for id in cluster.machines if id != node], "reset")
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if the leader's side had no power")
+def test_a_program_on_the_larger_side_of_a_split_has_ended_before_its_successor_runs(make_hosts):
+    _, node = start(cluster := make_hosts(), "program")
+    others = [each for each in cluster.machines if each not in ("c0", node)]
+    holder = next(each for each in others if any((cluster.disk(each) / "vault").glob("*.bundle")))
+    for sender, receiver in itertools.product({node, *others} - {holder}, ["c0", holder]):
+        cluster.cut(sender, receiver)
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
+
+
 def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make_hosts):
     _, node = start(cluster := make_hosts(), "program")
     cluster.cut_off(node)
@@ -229,7 +249,6 @@ def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make
     assert not (cluster.work / "saved").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if no controller led")
 @pytest.mark.parametrize("how", ["with another node", "by refusals"])
 def test_a_program_that_is_cut_off_without_silence_has_ended_before_its_successor_runs(make_hosts, how):
     _, node = start(cluster := make_hosts(), "program")
@@ -241,7 +260,6 @@ def test_a_program_that_is_cut_off_without_silence_has_ended_before_its_successo
     assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut-off node ends only its programs")
 @pytest.mark.parametrize("who", ["task", "actor", "member"])
 def test_a_worker_whose_node_is_cut_off_has_ended_before_its_successor_runs(make_hosts, who):
     cluster = make_hosts(up=False)
