@@ -109,3 +109,19 @@ def test_copies_and_zones_are_back_after_any_faults(seed):
         bench.send(Drain(id, None))
     bench.wait(70)
     assert len(zones := zones_with_copies(bench)) >= 3 and set(zones) == {"a", "b"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it was enough that the newest once had two")
+def test_an_older_checkpoint_stays_while_the_newest_lacks_its_copies():
+    bench = Bench(nodes=3)
+    program, run = start(bench, workers=1)
+    program.commit(run, 1).result()
+    bench.wait(1)
+    away, *others = sorted(bench.nodes, key=lambda id: len(bench.nodes[id].leases))
+    bench.kill(away)
+    program.commit(run, 2, final=True).result()
+    list(map(bench.kill, others))
+    bench.register(away), bench.wait(2)
+    assert [each.step for each in bench.nodes[away].copies] == [1]
+    bench.register(others[0]), bench.wait(2)
+    assert [each.step for each in bench.nodes[away].copies] == [2]
