@@ -111,7 +111,6 @@ def test_copies_and_zones_are_back_after_any_faults(seed):
     assert len(zones := zones_with_copies(bench)) >= 3 and set(zones) == {"a", "b"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it was enough that the newest once had two")
 def test_an_older_checkpoint_stays_while_the_newest_lacks_its_copies():
     bench = Bench(nodes=3)
     program, run = start(bench, workers=1)

@@ -327,6 +327,8 @@ class Copies:
                 member.health.note_failed_copy(self._outbox.now)
             self.copy_lost(member.info.id, order.artifact)
             copy_set.retry_at = self._outbox.now + (RETRY_S if isinstance(order, CopyArtifact) else 0)
+            if isinstance(order, CopyArtifact) and copy_set.holders:
+                self._prune(self._copy_sets[order.artifact.run], makes_room=True)
 
     def repair(self) -> None:
         """Call it as time passes. Events only hasten it: every artifact is looked at again and again."""
@@ -470,7 +472,10 @@ class Copies:
                 copy_set.unpruned |= dict.fromkeys(each.holders)
             self._prune(copy_set)
 
-    def _prune(self, copy_set: CopySet) -> None:
+    def _prune(self, copy_set: CopySet, makes_room: bool = False) -> None:
+        """If the newest has lost copies since it was saved, its repair comes first."""
+        if not (copy_set.unpruned and (makes_room or self._is_noted(copy_set))):
+            return
         if copy_set.acknowledged and (self._may_prune or copy_set.is_new):
             keep, spared = copy_set.artifact, self._spared[0] if self._spared else None
             for node in copy_set.unpruned:
