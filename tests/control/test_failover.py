@@ -390,3 +390,12 @@ def test_a_gang_that_a_new_leader_adopted_waits_for_a_silent_nodes_members():
     assert not restarted.done
     bench.wait(3)
     assert restarted.result().generation == 1
+
+
+def test_a_node_on_another_host_outlives_a_stall_of_three_seconds():
+    bench = Bench(hosts=4)
+    bench.nodes["n1"].is_silent = True
+    bench.wait(3.5)  # Its last heartbeat may have come half a second before the stall.
+    assert dead(bench) == []
+    bench.wait(0.5)
+    assert dead(bench) == ["n1"]

@@ -4,15 +4,6 @@ import pytest
 
 from drumline.protocol.status_messages import Progress, ReportProgress, StageProgress
 from tests.control.harness import Bench
-from tests.control.test_failover import dead
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short stall looks like a lost machine")
-def test_a_node_on_another_host_outlives_a_stall_of_three_seconds():
-    bench = Bench(hosts=4)
-    bench.nodes["n1"].is_silent = True
-    bench.wait(3)
-    assert dead(bench) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing compares progress with losses")

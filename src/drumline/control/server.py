@@ -43,7 +43,7 @@ from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import Request
-from drumline.rpc.sockets import refuses
+from drumline.rpc.sockets import refuses, split_address
 
 log = logging.getLogger(__name__)
 
@@ -172,21 +172,25 @@ class ControllerServer:
         ]
 
     def _closed(self, peer: int) -> None:
-        if not (self._links.pop(peer, None) and self._machine):
+        if not ((link := self._links.pop(peer, None)) and self._machine):
             return
-        if self._machine.address_of_node(peer):
-            self._returns.spawn(self._await_return(self._machine, peer))
+        if address := self._machine.address_of_node(peer):
+            may_be_walled = link.was_reset and split_address(address)[0] != link.local_host
+            self._returns.spawn(self._await_return(self._machine, peer, may_be_walled))
         else:
             self._feed(effects.Disconnected(peer))
 
-    async def _await_return(self, machine: Controller, peer: int) -> None:
-        """A node whose port still listens has not died. It gets a moment to register again."""
+    async def _await_return(self, machine: Controller, peer: int, may_be_walled: bool) -> None:
+        """A node whose port still listens has not died. It gets a moment to register again.
+
+        A firewall that has reset its connection would refuse new ones too.
+        """
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(RETURN_S) as patience:
                 while (address := machine.address_of_node(peer)) and not await refuses(address, RETURN_S):
                     await asyncio.sleep(PORT_POLL_S)
         if self._machine is machine:
-            self._feed(effects.Disconnected(peer, may_run=patience.expired()))
+            self._feed(effects.Disconnected(peer, may_run=patience.expired() or may_be_walled))
 
     def _answered(self, peer: int, order: Request[Any], outcome: asyncio.Future[Any]) -> None:
         error = outcome.exception()

@@ -90,6 +90,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, routes: Routes | None) -> None:
         self.closed = False
+        self.was_reset = False  # Anything on the way can do that, while only the peer can hang up.
         self.received_bytes = 0
         self.peer_address = ""  # As it was dialled, if this end did that.
         self._routes = routes or Routes()
@@ -186,6 +187,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.was_reset = isinstance(exc, ConnectionResetError)
         self.close()
 
     def data_received(self, data: bytes) -> None:

@@ -218,7 +218,6 @@ def test_a_child_process_that_has_just_begun_has_ended_before_its_successor_runs
     assert has_ended
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal passes for the node's end")
 def test_a_program_behind_a_firewall_that_rejects_the_leader_has_ended_before_its_successor_runs(make_hosts):
     _, node = start(cluster := make_hosts(), "program")
     cluster.hide_from_leader(node)
