@@ -2,15 +2,19 @@
 
 import os
 import signal
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
 import pytest
 
 from drumline.control.archive import Archive
+from drumline.control.effects import TimePassed
 from drumline.control.schema import ProgressRecord
 from drumline.protocol.metric_history import MetricHistory, Series
-from drumline.protocol.status_messages import GangProgress
+from drumline.protocol.status_messages import GangProgress, GetEvents
+from tests.control.harness import Bench
 from tests.support.waiting import wait_for
 
 TRAINS = """
@@ -63,3 +67,24 @@ def test_a_program_that_ended_while_the_cluster_was_down_is_not_dated_at_up(make
     cluster.up()
     cluster.wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
     assert (cluster.status()["jobs"][0]["ended_at"] or 0) <= ended_by
+    [run] = cluster.status()["gangs"]
+    assert run["started_at"] <= run["ended_at"] <= ended_by
+
+
+@pytest.mark.parametrize("command", [["program.py"], ["-m", "program"], ["-c", "import program"]])
+def test_a_program_that_runs_to_its_end_has_finished(make_cluster, command):
+    cluster = make_cluster(nodes=1, slots=1)
+    source = "import sys, drumline\ndrumline.connect()\ntry:\n    sys.exit(3)\nexcept SystemExit:\n    pass"
+    folder = cluster.write(source, "program.py").parent
+    subprocess.run([sys.executable, *command], cwd=folder, env=cluster.env, check=True)
+    cluster.wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
+    assert cluster.status()["jobs"][0]["state"] == "finished"
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+def test_a_pause_of_the_leader_is_recorded_as_an_outage():
+    (bench := Bench()).wait(10)
+    bench.ticks += 180
+    bench.feed(TimePassed(18))
+    outages = [each for each in bench.send(GetEvents(0)).result() if each.silent_since]
+    assert [(each.silent_since, each.time) for each in outages] == [(10, 28)]

@@ -14,12 +14,12 @@ from drumline.control.server import ControllerServer
 from drumline.protocol import neighbours
 from drumline.protocol.control_messages import DriverEnded, Heartbeat
 from drumline.protocol.health_messages import DiskError
-from drumline.protocol.node_messages import HoldArtifact
+from drumline.protocol.node_messages import HoldArtifact, ReadLog
 from drumline.storage.artifact_client import store_artifact
 from tests.node.harness import CALLER, artifact_of, until, with_rig
 from tests.node.test_drivers import order_for
 
-# A node for which FOLDER hangs once FOLDER.hangs exists.
+# A node for which FOLDER hangs once FOLDER.hangs exists, and gives errors once FOLDER.fails does.
 HANGING = """
 import os, runpy, sys, threading
 from pathlib import Path
@@ -31,6 +31,8 @@ def hanging(call):
         if isinstance(path, str | Path):
             if any(os.access(f"{each}.hangs", os.F_OK) for each in (path, *Path(path).parents)):
                 threading.Event().wait()
+            if any(os.access(f"{each}.fails", os.F_OK) for each in Path(path).parents):
+                raise OSError(5, "Input/output error")
         return call(path, *more, **options)
     return wrapped
 
@@ -102,3 +104,14 @@ async def test_a_program_that_cannot_print_for_its_hung_log_starts_again(rig):
     source = f"open({str(node.dir / 'logs.hangs')!r}, 'w')\nwhile True: print('x' * 1000)"
     await node.assign(drivers=[await order_for(node, source)])
     await node.hears(DriverEnded(CALLER, None))
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@with_rig
+async def test_a_program_whose_files_are_on_a_failed_disk_starts_again(rig):
+    node = await rig.node().start(prefix=PREFIX)
+    await node.assign(drivers=[await order_for(node, f"open('{node.dir}.fails', 'w')")])
+    ends = await until(lambda: [each for each in node.heard if isinstance(each, DriverEnded)])
+    assert ends == [DriverEnded(CALLER, None)]
+    with pytest.raises(DiskError):
+        await node.call(ReadLog(CALLER, 0))

@@ -180,3 +180,16 @@ async def test_nothing_outlives_the_node(rig, ending):
             node.process.send_signal(signal.Signals[ending])
         await until(lambda: all(is_gone(process.pid) for process in descendants))
         assert node.process.wait(30) == (-signal.SIGKILL if ending == "SIGKILL" else 0)
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@with_rig
+async def test_a_worker_that_ended_just_after_a_reset_keeps_its_last_lines(rig):
+    node = await rig.start()
+    worker = await node.new_worker()
+    worker.listener.abort()
+    worker.begin("print('last'); os._exit(3)")
+    await node.hears(LeaseEnded("l1"))
+    with pytest.raises(FencedError):
+        await worker.start(node, worker.lease)
+    assert worker.lines["stdout"] == ["last"]

@@ -1,0 +1,51 @@
+"""A dataset's function that ran twice on a block leaves the files of one whole run, and writes no later."""
+
+import pytest
+
+from tests.support.waiting import wait_for
+
+# The first call opens the file only after its copy has written it, and gets no further.
+PROGRAM = """
+import os, pathlib, sys, time
+import drumline as dl
+
+HERE = pathlib.Path(sys.argv[1])
+
+def save(frame):
+    if frame["id"][0] != 7:
+        return frame
+    if not (first := HERE / "first").exists():
+        first.write_text(f"{os.getpid()} {os.getsid(0)}")
+        while not (HERE / "saved").exists():
+            time.sleep(0.01)
+        with open(HERE / "file", "w"):
+            (HERE / "opened").touch()
+            time.sleep(600)
+    (HERE / "file").write_text("whole")
+    (HERE / "saved").touch()
+    while not (HERE / "go").exists():
+        time.sleep(0.01)
+    return frame
+
+rows = dl.range(8, blocks=8)
+assert rows.map_batches(save, schema={"id": int}).collect().height == 8
+state = pathlib.Path("/proc", (HERE / "first").read_text().split()[0], "status")
+try:
+    is_killed = "zombie" in (text := state.read_text()) or int(text.split("ShdPnd:")[1].split()[0], 16) & 256
+except OSError:
+    is_killed = True
+print(repr((HERE / "file").read_text()), bool(is_killed))
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_slow_copy_has_ended_and_has_spoilt_no_file_when_the_query_returns(make_cluster, is_paused):
+    cluster = make_cluster(nodes=2, slots=1)
+    program = cluster.start(cluster.write(PROGRAM), cluster.work)
+    wait_for((cluster.work / "opened").exists, "the first call to open the file")
+    node = "n0" if cluster.pid("n0") == int((cluster.work / "first").read_text().split()[1]) else "n1"
+    if is_paused:
+        cluster.pause(node, in_reach=True)
+    (cluster.work / "go").touch()
+    assert program.wait().stdout.split() == ["'whole'", "True"]
