@@ -128,7 +128,7 @@ class Cluster:
         )
         return SimpleNamespace(remote=lambda _: actor)
 
-    async def _run(self, node: str, pickled: bytes) -> list[Output]:
+    async def _run(self, node: str, pickled: bytes) -> tuple[list[Output], bool]:
         began, outputs, seconds = time.process_time(), [], 0.0
         for task in pickle.loads(pickled)[0]:
             stage, flow = self.inputs[task.group]
@@ -145,7 +145,7 @@ class Cluster:
         await self.clock.sleep(seconds)
         figures["floor_s"] += seconds / self._size
         figures["until_s"], figures["driver_s"] = self.clock.monotonic(), self.clock.busy_s()
-        return pickle.loads(reply)
+        return pickle.loads(reply), False
 
 
 def kinds_of_stages(data: Path) -> dict:

@@ -50,15 +50,13 @@ def test_a_paused_programs_run_is_marked_as_silent(make_cluster):
         os.kill(pid, signal.SIGKILL)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python does not tell `atexit` the exit code")
 def test_a_program_that_exits_with_3_is_not_called_finished(make_cluster):
     cluster = make_cluster(nodes=1, slots=1)
     cluster.run(cluster.write("import sys, drumline\ndrumline.connect()\nsys.exit(3)"), check=False)
     cluster.wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
-    assert cluster.status()["jobs"][0]["state"] != "finished"
+    assert cluster.status()["jobs"][0]["state"] == "ended"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end is dated when it is noticed")
 def test_a_program_that_ended_while_the_cluster_was_down_is_not_dated_at_up(make_cluster):
     pid = start_training(cluster := make_cluster(nodes=2, slots=1))
     cluster.down()
@@ -81,7 +79,6 @@ def test_a_program_that_runs_to_its_end_has_finished(make_cluster, command):
     assert cluster.status()["jobs"][0]["state"] == "finished"
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_a_pause_of_the_leader_is_recorded_as_an_outage():
     (bench := Bench()).wait(10)
     bench.ticks += 180

@@ -66,9 +66,13 @@ def test_a_leader_that_still_awaits_nodes_is_not_held_against_them(monkeypatch):
     assert watch.time_with_leader_s == 0
 
 
-@pytest.mark.parametrize(("hosts", "each", "asked"), [(1, 1, 0), (1, 3, 2), (2, 4, 1), (6, 1, 5), (300, 2, 5)])
+@pytest.mark.parametrize(
+    ("hosts", "each", "asked"), [(1, 1, 0), (1, 3, 2), (2, 4, 1), (6, 1, 5), (300, 2, 5)]
+)
 def test_peers_are_on_other_hosts_and_none_is_asked_by_many(hosts, each, asked):
-    nodes = [NodeInfo(f"n{at}", 1, f"{at % hosts}:{at}", "", str(at % hosts), 1, 0) for at in range(hosts * each)]
+    nodes = [
+        NodeInfo(f"n{at}", 1, f"{at % hosts}:{at}", "", str(at % hosts), 1, 0) for at in range(hosts * each)
+    ]
     peers, askers = Peers(nodes), Counter()
     for node in nodes:
         askers.update(own := set(peers.of(node)))

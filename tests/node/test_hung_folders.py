@@ -106,7 +106,6 @@ async def test_a_program_that_cannot_print_for_its_hung_log_starts_again(rig):
     await node.hears(DriverEnded(CALLER, None))
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @with_rig
 async def test_a_program_whose_files_are_on_a_failed_disk_starts_again(rig):
     node = await rig.node().start(prefix=PREFIX)
@@ -114,4 +113,4 @@ async def test_a_program_whose_files_are_on_a_failed_disk_starts_again(rig):
     ends = await until(lambda: [each for each in node.heard if isinstance(each, DriverEnded)])
     assert ends == [DriverEnded(CALLER, None)]
     with pytest.raises(DiskError):
-        await node.call(ReadLog(CALLER, 0))
+        await node.call(ReadLog(replace(CALLER, attempt=0), 0))  # Of this one, nothing is in memory.

@@ -182,7 +182,6 @@ async def test_nothing_outlives_the_node(rig, ending):
         assert node.process.wait(30) == (-signal.SIGKILL if ending == "SIGKILL" else 0)
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @with_rig
 async def test_a_worker_that_ended_just_after_a_reset_keeps_its_last_lines(rig):
     node = await rig.start()

@@ -7,6 +7,7 @@ from functools import partial
 from drumline.cli.common import ClusterClient
 from drumline.cli.output import note
 from drumline.errors import Error
+from drumline.protocol.health_messages import DiskError
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import LogChunk, ReadLog
 from drumline.protocol.status_messages import GetStatus, JobStatus, Status
@@ -107,6 +108,6 @@ async def _read_ended(client: ClusterClient, address: str, request: ReadLog) -> 
 async def _read(client: ClusterClient, address: str, request: ReadLog) -> LogChunk | None:
     try:
         return await client.nodes.ask(address, request, NODE_SILENCE_S)
-    except ConnectionError:
+    except (ConnectionError, DiskError):
         client.nodes.drop(address)
         return None

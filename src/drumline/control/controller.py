@@ -33,6 +33,7 @@ from drumline.rpc.frames import FencedError
 TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NEWCOMERS_WAIT_S = 20.0
+OUTAGE_S = 5.0
 _NEWCOMERS = messages.OpenJob, messages.Submit, messages.FindCheckpoint, messages.DeleteCheckpoint, RestoreRun
 
 
@@ -87,8 +88,8 @@ class Controller:
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
         self._waiting: list[Received] = []
-        silent_since = max(state.events.last_loaded_at, state.archive.last_loaded_at) or None
-        state.events.add("leader elected", cluster.id, f"term {state.term}", silent_since)
+        self._silent_since = max(state.events.last_loaded_at, state.archive.last_loaded_at) or None
+        state.events.add("leader elected", cluster.id, f"term {state.term}", self._silent_since)
         if RESTORED_KEY in stored:
             staleness.doubt_records("they were copied or restored from a backup", state)
         if may_be_old:
@@ -146,6 +147,9 @@ class Controller:
             case effects.Disconnected(peer, may_run):
                 self._disconnect(peer, may_run)
             case effects.TimePassed(elapsed_s):
+                if elapsed_s > OUTAGE_S:
+                    events, text = self._state.events, f"it stood still for {elapsed_s:.0f} s"
+                    events.add("leader paused", self._cluster.id, text, events.wall_clock() - elapsed_s)
                 self._tick(min(elapsed_s, MAX_TICK_S))
         if not self.stale:
             self._advance()
@@ -304,7 +308,7 @@ class Controller:
         pools.take_overdue()
         pools.close_unclaimed(elapsed_s, self._state.jobs.is_attached)
         self._allocator.fit_adopted(waited_s=self._outbox.now - self._rebuilt_at)
-        self._state.jobs.end_overdue(self._rebuilt_at, self._has_actors)
+        self._state.jobs.end_overdue(self._rebuilt_at, self._silent_since, self._has_actors)
         self._stalls.ask_for_stacks()
         self._state.generations.refuse_overdue(self._state.runs.all)
         self._moves.give_way()

@@ -68,7 +68,8 @@ class NodeService:
             self._outbox.at_once(HangUp(previous.peer))
         if not is_continuing and (previous or id in membership.expected):
             was_stopped = request.was_stopped and not previous
-            self.node_died(id, "it was shut down" if was_stopped else "it has started again", was_stopped)
+            cause = "it was shut down before this leader began" if was_stopped else "it has started again"
+            self.node_died(id, cause, was_stopped)
         if not is_continuing:
             self._jobs.check_newcomer(id, request.versions)
             if (former := membership.former_id(request)) and former in membership.expected:

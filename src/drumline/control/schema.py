@@ -70,7 +70,7 @@ class JobRecord(Record):
     key: str  # Tells a repeated request from a new one.
     name: str
     program: Program | None  # None unless it was submitted.
-    state: Literal["running", "finished", "failed", "cancelled"] = "running"
+    state: Literal["running", "finished", "failed", "cancelled", "ended"] = "running"
     attempt: int = 0
     attempt_nodes: list[str] = []
     incarnation: int | None = None  # Of the current attempt's node; None until it has one.
@@ -92,6 +92,7 @@ class JobRecord(Record):
     first_id: str = ""  # If it began on another cluster.
     follows: str = ""  # Who wrote the log in the backup that it was adopted from.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
+    last_heard_at: float | None = None  # If its program ended while no controller led.
 
     @property
     def has_open_key(self) -> bool:

@@ -47,6 +47,11 @@ class StatusBoard:
     def report(self, request: ReportProgress) -> None:
         job = self._jobs.current(request.caller)
         job.waiting_for, job.reported_at = request.progress.waiting_for, self._outbox.now
+        is_training = any(
+            gang.record.state == "open" and not gang.record.is_group
+            for gang in self._runs.of_job(job.record.id)
+        )
+        job.standstill.note_report(request.progress, is_training)
         self._archive.note_stages(request.caller.job, request.progress.stages)
         for progress in request.progress.gangs:
             gang = self._runs.all.get(progress.run)
@@ -143,7 +148,7 @@ class StatusBoard:
             stages=self._archive.stages(record.id),
             error=record.error,
             started_at=record.started_at,
-            ended_at=record.ended_at,
+            ended_at=record.last_heard_at or record.ended_at,
             retried_at=record.retried_at,
             key=record.user_key,
             priority=record.priority,
@@ -162,13 +167,21 @@ class StatusBoard:
         for gang in self._runs.of_job(record.id):
             if ticket := queue.tickets.get(gang.record.id):
                 return queue.waiting_for(ticket)
-        return self._allocator.pools.waiting_for(record.id) or job.waiting_for
+        wait = self._allocator.pools.waiting_for(record.id) or job.waiting_for
+        return ", and for ".join(filter(None, [wait, job.standstill.cause(self._outbox.now)])) or None
 
     def _silence_s(self, job: Job) -> float:
         """0 while its reports are current, or it has no program that would send any."""
         if job.driver is None or job.reported_at is None:
             return 0
         return age_s if (age_s := self._outbox.now - job.reported_at) > OLD_REPORT_S else 0
+
+    def _end_of(self, run: RunRecord) -> float | None:
+        """The record has the latest time at which it may have run, which a resume goes by."""
+        last_heard_at = job.record.last_heard_at if (job := self._jobs.all.get(run.job)) else None
+        if run.ended_at and last_heard_at:
+            return max(min(run.ended_at, last_heard_at), run.started_at or 0)
+        return run.ended_at
 
     def _gang(self, gang: GangRun) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
@@ -220,7 +233,7 @@ class StatusBoard:
             move=progress.move,
             epochs=progress.epochs,
             started_at=record.started_at,
-            ended_at=record.ended_at,
+            ended_at=self._end_of(record),
             error=record.error and summary_of(record.error),
             stall=progress.stall if state == "running" and is_fresh else None,
             rows_per_s=progress.rows_per_s if is_moving else None,

@@ -58,6 +58,6 @@ def _probe(folder: Path) -> DiskAilment | None:
     except OSError as error:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             return "is full"
-        if error.errno in (errno.EROFS, errno.EIO, errno.EUCLEAN, errno.EACCES, errno.ESTALE):
+        if error.errno in (*disk.FAILURES, errno.EACCES):
             return "refuses writes"
     return None

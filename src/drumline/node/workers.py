@@ -38,6 +38,7 @@ from drumline.rpc.frames import FencedError, Request
 LEASE_ARRIVAL_S, LEASE_CHECK_S = 3.0, 0.25
 MAX_UNSENT_OUTPUT_BYTES = 2**20
 RECENT_OUTPUT_BYTES = 2**18
+LAST_OUTPUT_KEPT_S = 10.0  # For a program whose connection was reset as the worker ended.
 
 Stream = Literal["stdout", "stderr"]
 STREAMS: tuple[Stream, ...] = ("stdout", "stderr")
@@ -105,6 +106,7 @@ class Workers:
         self._interpreters = interpreters
         self._table = LeaseTable()
         self._running: dict[str, _WorkerProcess] = {}
+        self._ended: dict[str, _WorkerProcess] = {}
         self._programs: dict[Connection, str] = {}  # The job of each session that has had a worker here.
         self._assigned = asyncio.Event()
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -203,6 +205,9 @@ class Workers:
                     self._assigned.clear()
                     await self._assigned.wait()
         if not (lease := self._lease_of(request.caller, request.lease)) or lease.id in self._table.retired:
+            worker = self._running.get(request.lease) or self._ended.get(request.lease)
+            if worker and worker.lease.caller == request.caller:
+                worker.report_to(connection)
             raise FencedError(f"lease {request.lease} has ended, or never reached its node")
         if connection not in self._programs:
             self._programs[connection] = lease.caller.job
@@ -241,7 +246,8 @@ class Workers:
         except (OSError, InputError) as error:
             message = f"node {worker.lease.node} could not start a worker: {error}"
             worker.started.set_exception(WorkerCrashedError(message))
-        del self._running[worker.lease.id]
+        self._ended[worker.lease.id] = self._running.pop(worker.lease.id)
+        asyncio.get_running_loop().call_later(LAST_OUTPUT_KEPT_S, self._ended.pop, worker.lease.id, None)
         if worker.lease.id not in self._table.retired:
             self.end(worker.lease.id)
 

@@ -190,7 +190,7 @@ class ConfirmAttempt(Request[None], id=108):
 
 class CloseJob(Request[None], id=109):
     caller: Caller
-    state: Literal["finished", "failed", "cancelled"]
+    state: Literal["finished", "failed", "cancelled", "ended"]  # The last if the outcome is unknown.
     why: str = ""
     traceback: str = ""
 

@@ -154,7 +154,7 @@ class NodeStatus(Struct):
 class JobStatus(Struct):
     id: str
     name: str
-    state: Literal["running", "finished", "failed", "cancelled"]
+    state: Literal["running", "finished", "failed", "cancelled", "ended"]
     node: str | None  # None unless it was submitted.
     attempt: int
     attempt_nodes: list[str]  # Where each attempt ran, and so where its log is.
@@ -242,7 +242,7 @@ class Event(Struct):
     kind: str  # Such as "node died", "generation started" or "checkpoint saved".
     subject: str  # A node's, job's or run's id.
     text: str
-    silent_since: float | None = None  # For a new leader: the last time that its records know of.
+    silent_since: float | None = None  # For a leader that is new or was paused: when its outage began.
 
 
 class GetEvents(Request[list[Event]], id=404):

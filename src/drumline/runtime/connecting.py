@@ -12,7 +12,7 @@ from drumline.launch.discovery import find_cluster
 from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import Caller, Libraries
 from drumline.runtime.context import current_worker, in_worker, is_submitted
-from drumline.runtime.failures import fatal_error, shorten_uncaught_errors
+from drumline.runtime.failures import cause_of_exit, outermost_frame, shorten_uncaught_errors
 from drumline.runtime.session import Session, on_loop
 from drumline.runtime.tasks.client import Client, worker_client
 
@@ -117,9 +117,12 @@ def _submitted_as() -> Caller | None:
 
 @cache
 def _watch_exit() -> None:
+    frames = [outermost_frame()]
+
     def close_sessions() -> None:
+        cause = cause_of_exit(frames.pop())  # Or the frame would keep the program's variables alive.
         for session in reversed(list(sessions)):
-            session.close(fatal_error())
+            session.close(cause)
 
     def leave_to_parent() -> None:
         """A forked child has no loop thread, and must neither end its parent's job nor keep it alive."""

@@ -1,10 +1,12 @@
 """Errors as users should read them: the first cause once, in their own frames."""
 
+import dis
 import errno
 import os
 import sys
+import threading
 import traceback
-from types import TracebackType
+from types import FrameType, TracebackType
 
 import drumline
 from drumline.errors import Error, TaskError
@@ -31,6 +33,10 @@ class MachineError(Error):
     def original(self) -> Error:
         _, kind, message = str(self).split("\n", 2)
         return Failure(kind, message).error()
+
+
+class UnseenExit(SystemExit):
+    """The program called `sys.exit`. Python tells nothing that runs at exit with which code."""
 
 
 def machine_error(error: Exception) -> MachineError | None:
@@ -105,3 +111,16 @@ def shorten_uncaught_errors() -> None:
 def fatal_error() -> BaseException | None:
     """At exit: the exception that ended the program. At a prompt, none does."""
     return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+
+
+def outermost_frame() -> FrameType | None:
+    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    while frame and frame.f_back:
+        frame = frame.f_back
+    return frame
+
+
+def cause_of_exit(outermost: FrameType | None) -> BaseException | None:
+    """At exit. None if the program ran to its end."""
+    last = dis.opname[outermost.f_code.co_code[outermost.f_lasti]] if outermost else ""
+    return fatal_error() or (None if last.startswith("RETURN_") or hasattr(sys, "ps1") else UnseenExit())

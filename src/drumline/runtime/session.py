@@ -24,7 +24,7 @@ from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.collector import ObjectCollector
 from drumline.runtime.context import WorkerContext
 from drumline.runtime.display import ProgressDisplay
-from drumline.runtime.failures import fatal_error, in_one_line, user_traceback
+from drumline.runtime.failures import UnseenExit, fatal_error, in_one_line, user_traceback
 from drumline.runtime.leases import LeasePools
 from drumline.runtime.loans import Loans
 from drumline.runtime.local_store import LocalStore
@@ -227,6 +227,10 @@ class Session(ClusterLink):
 
 
 def _farewell(caller: Caller, error: BaseException | None) -> CloseJob:
+    if isinstance(error, UnseenExit):
+        return CloseJob(
+            caller, "ended", "its program called sys.exit, with a code that only its caller knows"
+        )
     if error is None or (isinstance(error, SystemExit) and not error.code):
         return CloseJob(caller, "finished")
     if isinstance(error, KeyboardInterrupt):

@@ -38,7 +38,6 @@ print(repr((HERE / "file").read_text()), bool(is_killed))
 """
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_a_slow_copy_has_ended_and_has_spoilt_no_file_when_the_query_returns(make_cluster, is_paused):
     cluster = make_cluster(nodes=2, slots=1)

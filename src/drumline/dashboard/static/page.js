@@ -13,7 +13,7 @@ const state = (name) => html("span", { class: `state ${name}` }, name);
 const prose = (text) => (text ? html("span", { class: "prose" }, text) : "");
 const meter = (value, max, text) => [html("progress", { value, max: max || 1 }), text];
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
-const isOver = (item) => ["finished", "failed", "cancelled"].includes(item.state);
+const isOver = (item) => ["finished", "failed", "cancelled", "ended"].includes(item.state);
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
 const since = (time, item) => duration((item.ended_at ?? serverTime) - time);
 const took = (item) => item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");

@@ -21,6 +21,7 @@ from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.executor_leases import ExecutorLeases
 from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
+from drumline.data.scheduler.rivals import Rivals, Runner
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error, WorkerCrashedError
@@ -64,6 +65,8 @@ class Work:
     on_change: Callable[[Stage, list[int]], None]
     setting: SentSetting
     memory: int = 0  # For each of its executors.
+    has_function: bool = False  # Of the user's.
+    rivals: Rivals = field(default_factory=Rivals)
     first_run_at: float | None = None
     calls: dict[running.Call, None] = field(default_factory=dict)  # Those under way, the oldest first.
 
@@ -319,16 +322,7 @@ class Engine:
                     if (location := await asyncio.shield(table)) is None:
                         raise ConnectionLostError("a location table was lost before it was stored")
                     task.shared[span.stage.group] = self._locations.for_reader(span, location, node)
-            forget = [group for group in worker.programs if group not in self._work]
-            program = None if worker.programs.get(own) is work.program else work.program
-            # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.
-            pickled = pickle.dumps((tasks, forget), 5)
-            outputs = await worker.actor.run.remote_in(
-                work.setting, pickled, program, self._should_compress()
-            )
-            for group in forget:
-                del worker.programs[group]
-            worker.programs[own] = work.program
+            outputs = await (self._call_last if work.has_function else self._call)(worker, work, tasks)
         except ActorDiedError:
             pass  # `_start_executor` learns why it died, and tells the scheduler.
         except UnreadableError as error:
@@ -343,13 +337,55 @@ class Engine:
         except Exception as error:
             self.scheduler.failed(executor, error, time.monotonic())
         else:
-            for task, output in zip(tasks, outputs, strict=True):
+            for task, output in zip(tasks, outputs, strict=True) if executor in self._workers else ():
                 self._count(work, task.index, output)
                 self.scheduler.finished(executor, output, time.monotonic())
         del work.calls[call]
         if own not in self._work:
             self.session.collector.delete(node, [], [own])
         self.wake()
+
+    async def _call(self, worker: _Worker, work: Work, tasks: list[Task]) -> list[Output]:
+        forget = [group for group in worker.programs if group not in self._work]
+        program = None if worker.programs.get(work.stage.group) is work.program else work.program
+        # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.
+        pickled = pickle.dumps((tasks, forget, work.has_function), 5)
+        outputs, has_written = await worker.actor.run.remote_in(
+            work.setting, pickled, program, self._should_compress()
+        )
+        work.stage.writes_files |= has_written
+        for group in forget:
+            del worker.programs[group]
+        worker.programs[work.stage.group] = work.program
+        return cast(list[Output], outputs)
+
+    async def _call_last(self, worker: _Worker, work: Work, tasks: list[Task]) -> list[Output]:
+        """Returns once no other attempt runs, and a function that writes has had a run without any."""
+        runner, executor, has_died = work.rivals.begin([task.index for task in tasks]), worker.lease.id, False
+        try:
+            while True:
+                outputs = await self._call(worker, work, tasks)
+                if not (runner.is_raced and self.scheduler.stop_rivals(executor, time.monotonic())):
+                    return outputs
+                self.wake()
+                await work.rivals.outlast(runner)
+                if not work.stage.writes_files:
+                    return outputs
+                self.scheduler.repeats(executor, time.monotonic())
+        except ActorDiedError:
+            has_died = True
+            self.session.spawn_unchecked(self._await_quiet(worker, work, runner))
+            raise
+        finally:
+            if not has_died:
+                work.rivals.end(runner)
+
+    async def _await_quiet(self, worker: _Worker, work: Work, runner: Runner) -> None:
+        try:
+            if not (await exit_of(worker.actor)).is_confirmed:
+                await self.session.workers.give_up(worker.lease)
+        finally:
+            work.rivals.end(runner)
 
     def is_short_of_room(self) -> bool:
         """If not, spent outputs stay, since a successor of the driver would have to make them again."""

@@ -1,5 +1,6 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
+import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence, Set
@@ -76,6 +77,7 @@ class _Executor:
     backups: int = 0  # How many its task has had, with this attempt.
     needless_since: float | None = None
     revoked: bool = False
+    alone_until: float = -math.inf  # Its tasks get no backup.
 
 
 class Scheduler:
@@ -254,7 +256,7 @@ class Scheduler:
         self._end_attempt(executor, now)
         setbacks = stage.setbacks.pop(task, [])
         if (stage, task) in self._attempts and task in stage.missing:
-            setbacks += self._note_stalls((stage, task), now)
+            setbacks += self._note_stalls((stage, task), stage.durations[-1], now)
         self._effects += self._health.note_success(state.node, setbacks)
         if stage not in self._stages or state.node in (stage.holders[task], stage.seconds.get(task)):
             return
@@ -275,9 +277,28 @@ class Scheduler:
         else:
             self.fail(stage, _came_back_different(stage, task, output))
 
-    def _note_stalls(self, task: TaskId, now: float) -> list[Setback]:
+    def stop_rivals(self, executor: str, now: float) -> bool:
+        """It has done its tasks, but they count only once the others have ended. False if it is gone."""
+        if (state := self._executors.get(executor)) is None:
+            return False
+        state.alone_until = math.inf
+        for stage, task in state.tasks:
+            if stalls := self._note_stalls((stage, task), (now - state.since) / state.batch_size, now):
+                stage.setbacks.setdefault(task, []).extend(stalls)
+            for name in [each for each in self._attempts[stage, task] if each != executor]:
+                loser = self._executors[name]
+                self._stragglers.observe(stage, loser.node, (now - loser.since) / loser.batch_size)
+                self._stop(name)
+        return True
+
+    def repeats(self, executor: str, now: float) -> None:
+        """It does its tasks once more. They may be slow ones, so only its own time can make them late."""
+        if state := self._executors.get(executor):
+            state.alone_until, state.since = now + OVERDUE_FACTOR * (now - state.since), now
+
+    def _note_stalls(self, task: TaskId, winners_s: float, now: float) -> list[Setback]:
         """Of the attempts that have just lost, and have taken far longer than the winner."""
-        least_s = max(patience_s(task[0]), OVERDUE_FACTOR * task[0].durations[-1])
+        least_s = max(patience_s(task[0]), OVERDUE_FACTOR * winners_s)
         losers = (self._executors[each] for each in self._attempts[task])
         stalled = [state for state in losers if now - state.since > least_s * state.batch_size]
         for state in stalled:
@@ -354,6 +375,8 @@ class Scheduler:
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
         """An output that an earlier driver left, or that a node brought back."""
+        if stage.writes_files and (stage, task) in self._attempts:  # That attempt must not be cut short.
+            return
         if stage in self._stages and task in stage.missing and stage.record(task, output):
             self._move(stage, task, node)
             self._queue = None
@@ -418,6 +441,7 @@ class Scheduler:
             executor
             for executor, state in self._executors.items()
             if state.tasks
+            and now > state.alone_until
             and now - state.since > patience[own := state.tasks[0][0]]
             and now - state.since > (usual_s := patience[own] * (1 if own in ending else state.batch_size))
             and now - state.since > usual_s * 2 ** (state.backups - 1)
@@ -467,6 +491,7 @@ class Scheduler:
             self._seeks_other_node |= bool(set(self.nodes) - self._health.avoided - self._nodes_at_work())
         if self._stragglers.slow and self._idle:
             slow = (state for state in self._executors.values() if state.node in self._stragglers.slow)
+            slow = (state for state in slow if now > state.alone_until)
             alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
             self._race(alone, now)
         self._current_queue()
@@ -628,7 +653,7 @@ class Scheduler:
         self._drop_attempt(executor)
         if state.tasks:
             return
-        state.since, state.needless_since = now, None
+        state.since, state.needless_since, state.alone_until = now, None, -math.inf
         self._idle[executor] = None
         if state.revoked:
             self._stop(executor)

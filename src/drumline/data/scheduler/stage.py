@@ -83,6 +83,7 @@ class Stage:
         # By task that has not finished since.
         self.setbacks: dict[int, list[Setback]] = {}
         self.runs_singly = False  # Since a setback, as a batch does not show which task is the culprit.
+        self.writes_files = False  # A user's function in it has written something.
         self.used_up: set[int] = set()  # Tasks of whose outputs all that the last stage makes is stored.
         self.is_spare = False  # Its outputs are read again only if something is lost.
         # Summaries of the outputs. A pass over millions of parts would keep the cluster waiting for seconds.

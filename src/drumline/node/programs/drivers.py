@@ -27,6 +27,7 @@ from drumline.node.programs import log_copy, program_files, program_log
 from drumline.node.wards import Wards
 from drumline.protocol import sealed_variables
 from drumline.protocol.control_messages import DriverEnded
+from drumline.protocol.health_messages import DiskError
 from drumline.protocol.insight_messages import NoteOutput
 from drumline.protocol.libraries import UseLibraries, as_variables
 from drumline.protocol.node_messages import DriverOrder, LogChunk, ReadLog
@@ -144,9 +145,14 @@ class Drivers:
     def _log_of(self, caller: Caller) -> Path:
         return self._folder.logs / Path(f"{caller.job}.{caller.attempt}.log").name
 
-    def _read_log(self, _: Connection, request: ReadLog) -> Awaitable[LogChunk]:
+    async def _read_log(self, _: Connection, request: ReadLog) -> LogChunk:
         unwritten = [recorder.unwritten] if (recorder := self._recorders.get(request.caller)) else []
-        return disk.off_loop(program_log.read, self._log_of(request.caller), request.offset, *unwritten)
+        try:
+            return await disk.off_loop(
+                program_log.read, self._log_of(request.caller), request.offset, *unwritten
+            )
+        except OSError as error:
+            raise DiskError(f"node {self._config.id} cannot read its disk: {error}") from None
 
     async def _keep_until_written(self, caller: Caller, recorded: asyncio.Future[None]) -> None:
         """A disk that refuses the end of a log also starts few programs, so few of these wait."""
@@ -225,29 +231,31 @@ class Drivers:
                 log.error("ending the program of job %s, since the disk of its log hangs", caller.job)
                 driver.process.kill()
             code = _reported_code(await driver.process.ended)
-            if not is_blocked and not await self._keep_saved_files(caller, unpacked, theirs) and code == 0:
-                code = 1
+            if not is_blocked and (error := await self._keep_saved_files(caller, unpacked, theirs)):
+                is_blocked = isinstance(error, TimeoutError)
+                if code == 0:  # A disk that is lost counts as a machine that is.
+                    code = None if is_blocked or error.errno in disk.FAILURES else 1
             self.running -= Counter([caller.job])
             self.on_done()
         # The log must be whole before the end is told.
         await asyncio.wait([recorded], timeout=LAST_OUTPUT_WAIT_S)
+        if recorder.unwritten.data and not is_blocked:  # Its disk has stalled.
+            await asyncio.wait([recorded], timeout=LONGEST_UNPACKING_S)
         return code
 
-    async def _keep_saved_files(self, caller: Caller, copy: Path, output: int) -> bool:
-        """Returns whether none is lost. It tells the program's output what became of them."""
+    async def _keep_saved_files(self, caller: Caller, copy: Path, output: int) -> OSError | None:
+        """Returns why some may be lost. It tells the program's output what became of them."""
         target = self._folder.outputs / self._log_of(caller).stem
-        words, is_safe = (
-            f"drumline: the files that the program saved in its copy on node {self._config.id}",
-            True,
-        )
+        words = f"drumline: the files that the program saved in its copy on node {self._config.id}"
+        failure = None
         try:
             keeping = disk.off_loop(program_files.keep_saved, copy, target)
             if not (kept := await asyncio.wait_for(keeping, LONGEST_UNPACKING_S)):
-                return True
+                return None
             words += f" are kept in {kept}\n"
         except OSError as error:
-            words, is_safe = f"{words} could not all be kept: {_why(error)}\n", False
+            words, failure = f"{words} could not all be kept: {_why(error)}\n", error
         with contextlib.suppress(OSError):  # The pipe is full only if the log's disk hangs.
             os.set_blocking(output, False)
             os.write(output, os.fsencode(words))
-        return is_safe
+        return failure

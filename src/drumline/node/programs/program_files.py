@@ -8,6 +8,7 @@ import shutil
 from pathlib import Path
 
 from drumline.durable import make_folder, replace_file, sync
+from drumline.node import disk
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +60,11 @@ def remove_scratch(scratch: Path) -> bool:
     return True
 
 
+def _raise_if_disk_failed(error: OSError) -> None:
+    if error.errno in disk.FAILURES:
+        raise error
+
+
 def keep_saved(copy: Path, target: Path) -> Path | None:
     """Move any new or changed files out of a copy that goes with its job, and return where they are."""
     try:
@@ -67,7 +73,7 @@ def keep_saved(copy: Path, target: Path) -> Path | None:
         times = {}
     unpacked = {copy / name: time for name, time in times.items()}
     saved = []
-    for folder, folders, names in os.walk(copy):
+    for folder, folders, names in os.walk(copy, onerror=_raise_if_disk_failed):
         folders[:] = [each for each in folders if each != "__pycache__"]
         paths = (Path(folder, name) for name in names)
         saved += [path for path in paths if unpacked.get(path) != path.lstat().st_mtime_ns]
