@@ -10,6 +10,6 @@ A later independent check (a model) reset the node's link to the leader as the c
 
 **Cost.** If the controllers and all five peers fall silent together, as the other host of two can, the program is ended needlessly, and starts again later. This price cannot be avoided: the node sees the same silence whether it or the rest is away, and the other guess lets two programs write at once.
 
-**Left.** Tasks, actors and members go on until the node is back. So does a program that is cut off together with one of its peers, which looks just like having no leader, one behind a firewall that refuses connections, and one on a frozen machine.
+**Left.** Tasks, actors and members go on until the node is back. So does a program that is cut off together with one of its peers, which looks just like having no leader, one behind a firewall that refuses connections, and one on a frozen machine. [A later rule](../cut-off-nodes.md) covers most of those.
 
 **Tests.** `tests/node/test_cut_off.py`, `test_a_program_waits_for_the_lease_of_a_node_that_hung_up_and_may_still_run`, and `test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor` in `tests/faults/scenarios/test_woken_writers.py`.
