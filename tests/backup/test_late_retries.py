@@ -1,4 +1,4 @@
-"""A night is retried after the next one, when the model that it started from has gone."""
+"""A job is retried after its cluster, or the model that it started from, has gone."""
 
 import pytest
 
@@ -29,7 +29,8 @@ def night(cluster, number, *options):
 
 
 def rebuilt(make_cluster, cluster, backup):
-    wait_for(lambda: not list(backup.glob("runs/r1.*")), "the first model to leave the backup")
+    if list(backup.glob("runs/r3.*")):
+        wait_for(lambda: not list(backup.glob("runs/r1.*")), "the first model to leave the backup")
     cluster.cli("down")
     new = make_cluster(up=False)
     new.dir.mkdir(mode=0o700, exist_ok=True)
@@ -69,3 +70,43 @@ def test_a_half_finished_scoring_job_gets_no_other_model_on_a_new_cluster(make_c
         "submit", "--key=score", score, check=False
     )
     assert done.returncode == 1 and "gave this job run r1" in done.output
+
+
+LOOKS = """
+    import os, time
+    import polars as pl
+    import drumline as dl
+
+    def rate(_):
+        return 2 if os.path.exists(os.environ["TOP"] + "/overrides") else 1
+
+    if os.environ["WORK"] == "run":
+        print("rate", dl.train(rate, workers=1, name="model").values[0], flush=True)
+    else:
+        dl.range(1).map_batches(lambda _: pl.select(rate=rate(_))).write_parquet(os.environ["TOP"] + "/rates")
+        print("rate", pl.read_parquet(os.environ["TOP"] + "/rates/*.parquet").item(), flush=True)
+    time.sleep(600 * ("HOLD" in os.environ))
+"""
+
+
+@pytest.mark.xfail(reason="a lost job is taken to have run until its adoption")
+@pytest.mark.parametrize("work", ["run", "write"])
+def test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own(make_cluster, tmp_path, work):
+    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
+    submit = "submit", "--key=night", f"--env=TOP={tmp_path}", f"--env=WORK={work}", cluster.write(LOOKS)
+    cluster.start_cli(*submit, "--env=HOLD=1").wait_for_output("rate 1")
+    cluster = rebuilt(make_cluster, cluster, tmp_path / "backup")
+    (tmp_path / "overrides").touch()
+    if work == "run":
+        for _ in range(2):
+            done = cluster.cli(*submit, check=False)
+            assert done.returncode == 1 and "checkpoints delete r1" in done.output
+        cluster.cli("checkpoints", "delete", "r1")
+    assert cluster.cli(*submit).stdout.endswith("rate 2\n")
+
+
+@pytest.mark.xfail(reason="only the time of the copy is kept")
+def test_a_run_keeps_the_time_of_its_end(make_cluster, tmp_path):
+    night(cluster := make_cluster(nodes=2, slots=1, backup=tmp_path / "backup"), 0)
+    ended_at = cluster.status()["gangs"][0]["ended_at"]
+    assert rebuilt(make_cluster, cluster, tmp_path / "backup").status()["gangs"][0]["ended_at"] == ended_at

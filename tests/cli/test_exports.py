@@ -2,10 +2,12 @@
 
 import io
 import pickle
+from collections import deque
 
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 from drumline.cli.exports import WRITERS
@@ -45,6 +47,27 @@ def test_npz_refuses_what_an_array_would_change(value):
 )
 def test_npz_takes_what_it_can_hold(value):
     np.testing.assert_array_equal(np.load(export(".npz", value))["value"], list(value))
+
+
+@pytest.mark.xfail(reason="only lists are checked")
+@pytest.mark.parametrize(
+    "value",
+    [
+        deque([2**53 + 1, 0.5]),
+        deque([b"salt\0"]),
+        pa.array([1, None]),
+        pa.chunked_array([[0.5, None]]),
+        pa.array([0], pa.timestamp("s", "Asia/Tokyo")),
+        pd.array([1, None], "Int64"),
+    ],
+)
+def test_npz_checks_other_sequences_too(value):
+    test_npz_refuses_what_an_array_would_change(value)
+
+
+@pytest.mark.xfail(reason="only lists are checked")
+def test_npz_keeps_the_types_in_a_deque_of_pairs():
+    assert np.load(export(".npz", deque([("a", 0.5)])))["value/0/1"] == 0.5
 
 
 @pytest.mark.parametrize("value", [MASKED, np.zeros(1, [("a", int)])])
