@@ -89,7 +89,6 @@ LOOKS = """
 """
 
 
-@pytest.mark.xfail(reason="a lost job is taken to have run until its adoption")
 @pytest.mark.parametrize("work", ["run", "write"])
 def test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own(make_cluster, tmp_path, work):
     cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
@@ -105,7 +104,6 @@ def test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own(ma
     assert cluster.cli(*submit).stdout.endswith("rate 2\n")
 
 
-@pytest.mark.xfail(reason="only the time of the copy is kept")
 def test_a_run_keeps_the_time_of_its_end(make_cluster, tmp_path):
     night(cluster := make_cluster(nodes=2, slots=1, backup=tmp_path / "backup"), 0)
     ended_at = cluster.status()["gangs"][0]["ended_at"]

@@ -49,7 +49,6 @@ def test_npz_takes_what_it_can_hold(value):
     np.testing.assert_array_equal(np.load(export(".npz", value))["value"], list(value))
 
 
-@pytest.mark.xfail(reason="only lists are checked")
 @pytest.mark.parametrize(
     "value",
     [
@@ -65,7 +64,6 @@ def test_npz_checks_other_sequences_too(value):
     test_npz_refuses_what_an_array_would_change(value)
 
 
-@pytest.mark.xfail(reason="only lists are checked")
 def test_npz_keeps_the_types_in_a_deque_of_pairs():
     assert np.load(export(".npz", deque([("a", 0.5)])))["value/0/1"] == 0.5
 

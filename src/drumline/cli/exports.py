@@ -36,16 +36,23 @@ def _exact_array(value: Any) -> Any:
         hasattr(value, "keys") and list(value.keys()) != list(range(len(value)))
     ):
         raise ValueError("its labels would be lost")
-    if getattr(getattr(value, "dtype", None), "time_zone", None):
+    dtype = getattr(value, "dtype", getattr(value, "type", None))
+    if getattr(dtype, "time_zone", None) or getattr(dtype, "tz", None):
         raise ValueError("its time zone would be lost")
-    array, items = np.asarray(value), value.to_list() if hasattr(value, "to_list") else value
-    if array.dtype.kind in "fSU" and isinstance(items, list | tuple | str | bytes):
-        _check_same(items, array.tolist())
+    array = np.asarray(value)
+    if array.dtype.kind in "fSU" and not _is_array(value):
+        _check_same(value, array.tolist())
     return array
 
 
+def _is_array(value: object) -> bool:
+    """NumPy's and PyTorch's have one type and no nulls, so they convert exactly."""
+    return type(value).__module__.partition(".")[0] in ("numpy", "torch")
+
+
 def _check_same(given: Any, stored: Any) -> None:
-    if isinstance(given, list | tuple):
+    given = given.to_pylist() if hasattr(given, "to_pylist") else given
+    if isinstance(stored, list):
         for pair in zip(given, stored, strict=True):
             _check_same(*pair)
     elif given != stored and given == given:
@@ -54,7 +61,7 @@ def _check_same(given: Any, stored: Any) -> None:
 
 
 def _leaves(value: Any, name: str) -> Iterator[tuple[str, Any]]:
-    if isinstance(value, list | tuple) and not all(isinstance(item, int | float) for item in value):
+    if isinstance(value, list | tuple | deque) and not all(isinstance(item, int | float) for item in value):
         value = dict(enumerate(value))
     if not isinstance(value, Mapping):
         yield name, value

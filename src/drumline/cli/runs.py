@@ -26,7 +26,7 @@ def runs(json: Json = False, dir: Dir = None) -> None:
         (
             *(gang.run, gang.name, gang.job, state_of(gang)),
             gang.started_at and f"{datetime.fromtimestamp(gang.started_at):%F %T}",
-            gang.started_at and duration((gang.ended_at or time.time()) - gang.started_at),
+            _took(gang),
             *(epoch_of(gang.epoch, gang.epochs), gang.step, gang.generation, last_values(gang), gang.error),
         )
         for gang in gangs
@@ -55,3 +55,9 @@ def metrics(
         print_table(list(table), [(step, *(v and f"{v:.6g}" for v in values)) for step, *values in rows])
     else:
         print(f"Run {found[-1].run} has no reported numbers.")
+
+
+def _took(run: GangStatus) -> str | None:
+    """A run from the backup may have ended at an unknown time."""
+    end = run.ended_at if run.has_ended else time.time()
+    return duration(end - run.started_at) if end and run.started_at else None

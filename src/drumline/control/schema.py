@@ -91,6 +91,7 @@ class JobRecord(Record):
     retried_at: float | None = None
     first_id: str = ""  # If it began on another cluster.
     follows: str = ""  # Who wrote the log in the backup that it was adopted from.
+    was_lost: bool = False  # With its cluster, at some time before `ended_at`.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
     last_heard_at: float | None = None  # If its program ended while no controller led.
 

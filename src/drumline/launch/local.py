@@ -259,8 +259,8 @@ def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> l
 def daemon_environment(token: str) -> dict[str, str]:
     if len(token.removeprefix(UNENCRYPTED_PREFIX)) < SHORTEST_TOKEN:
         raise LaunchError(
-            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, and could be guessed. Keep it "
-            "for DRUMLINE_OLD_TOKEN, and use one that `drumline token` makes in its place"
+            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, and could be guessed. Move its "
+            "file away, and keep it for DRUMLINE_OLD_TOKEN. `drumline token` then makes a new one"
         )
     dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
     kept = {name: value for name, value in os.environ.items() if name not in dropped}

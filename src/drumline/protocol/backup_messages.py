@@ -59,6 +59,7 @@ class RunDescription(Struct, frozen=True):
     started_at: float | None
     copied_at: float
     ranked_at: float = 0  # Release 0.4.0 ordered a name's runs by their ids.
+    ended_at: float | None = None  # 0.6.0 kept none.
 
 
 class RunHistory(Struct, frozen=True):

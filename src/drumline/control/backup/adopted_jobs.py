@@ -41,6 +41,7 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
     job.first_id, job.follows = logged.first_id or logged.id, found.writer
     if job.state == "running":  # It may have gone on until now.
         job.state, job.error, job.ended_at = "failed", "its cluster was lost", state.events.wall_clock()
+        job.was_lost = True
     state.jobs.adopt(job)  # Last, since a crash may keep only the first writes.
 
 

@@ -453,6 +453,7 @@ class Backups:
             artifact=saved,
             started_at=record.started_at,
             ranked_at=record.ranked_at,
+            ended_at=record.ended_at,
             copied_at=self._state.events.wall_clock(),
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
@@ -476,7 +477,7 @@ def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:
         kind = "TaskError: its function raised" if run.has_raised else "it had not finished"
         record.state, record.error = "failed", f"{kind}, on the cluster that wrote the backup"
     record.generations, record.processor = run.generations, run.processor
-    record.started_at, record.ended_at = run.started_at, run.copied_at
+    record.started_at, record.ended_at = run.started_at, run.ended_at
     record.ranked_at = run.ranked_at
     record.restored = Restored(copy.folder, run.copied_at, was_running=not copy.version.has_ended)
     return record

@@ -16,7 +16,7 @@ const sum = (items, field) => items.reduce((total, item) => total + item[field],
 const isOver = (item) => ["finished", "failed", "cancelled", "ended"].includes(item.state);
 const activeFirst = (items) => [...items.filter((item) => !isOver(item)), ...items.filter(isOver).reverse()];
 const since = (time, item) => duration((item.ended_at ?? serverTime) - time);
-const took = (item) => item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");
+const took = (item) => isOver(item) && !item.ended_at ? null : item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");
 // The lowest comes first.
 const NODE_ORDERS = {
   trouble: (node) => (node.state === "dead" ? 0 : node.draining ? 1 : node.spilled_bytes ? 2 : 3),

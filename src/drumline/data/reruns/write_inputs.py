@@ -41,7 +41,7 @@ def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     ):
         return True
     if precedes_retry:
-        ended = end_after(log, old.began)
+        ended = end.at if (end := end_after(log, old.began)).is_exact else old.began
         if old.uses.glance_changed_after(ended) or other_disks.changed_after(log.session, old.uses, ended):
             return True
     is_unsure = old.uses.is_partial or old.uses.is_out_of_sight

@@ -13,6 +13,7 @@ from drumline.protocol.types import (
     FIRST_ID_VARIABLE,
     LAST_END_VARIABLE,
     NONCE_VARIABLE,
+    OR_EARLIER,
     RELEASE_VARIABLE,
     SENT_VARIABLES,
 )
@@ -52,7 +53,11 @@ def lock_digest() -> str:
 
 def last_end() -> float:
     """When the job ended before this retry, or 0 if it is none."""
-    return float(os.environ.get(LAST_END_VARIABLE, 0))
+    return float(os.environ.get(LAST_END_VARIABLE, "0").removesuffix(OR_EARLIER))
+
+
+def is_last_end_exact() -> bool:
+    return not os.environ.get(LAST_END_VARIABLE, "").endswith(OR_EARLIER)
 
 
 def variable_digests(key: bytes | None = None) -> dict[str, str]:

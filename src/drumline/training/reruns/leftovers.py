@@ -18,7 +18,7 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
     later = [old, *(each for each in stored_runs_of(log).earlier if log.is_unclaimed(each.call.index))]
     later += (each for each in stored_runs_of(log).gone if each.call.index > old.call.index)
     uses, contents, found = old.uses, old.contents(log), dict[str, Leftover]()
-    ended = end_after(log, old.note.taken_at) if old.precedes_retry else attempt_began
+    ended = end_after(log, old.note.taken_at).at if old.precedes_retry else attempt_began
     until = min(ended + files.CLOCK_LAG_S, attempt_began)
     began = (old.note.rows if isinstance(old.note, CallNote) else old.note).interval.end
     for name in sorted([*uses.outputs, *uses.unseen], key=lambda name: name not in uses.updated):

@@ -237,8 +237,17 @@ class Matcher:
         """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
         if stored.is_open or not stored.precedes_retry:
             return ""
-        uses, ended = stored.uses, end_after(self._log, stored.note.taken_at)
-        return uses.glance_changed_after(ended) or other_disks.changed_after(self._log.session, uses, ended)
+        uses, end, run = stored.uses, end_after(self._log, stored.note.taken_at), stored.call.run
+        edited = uses.glance_changed_after(end.at) or other_disks.changed_after(
+            self._log.session, uses, end.at
+        )
+        if not (edited or end.is_exact) and (changed := uses.changed_glances()):
+            raise ResumeError(
+                f"finished run {run} looked at {changed[0]}, which has changed since. Its cluster was lost, "
+                "so nothing shows whether the job did that. To keep the run, put that path as it was and "
+                f"retry. To train again, first run `drumline checkpoints delete {run}`"
+            )
+        return edited
 
     def _changed_start(self, stored: Stored) -> str:
         """A file that the run read and then wrote, which a newer run or a retry has since written."""
