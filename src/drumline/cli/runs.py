@@ -11,7 +11,7 @@ from drumline.cli.output import print_json, print_table
 from drumline.cli.status import last_values, state_of
 from drumline.errors import Error
 from drumline.protocol.metric_history import for_json
-from drumline.protocol.status_messages import GetMetrics, GetStatus
+from drumline.protocol.status_messages import GangStatus, GetMetrics, GetStatus
 from drumline.runtime.display import duration, epoch_of
 
 

@@ -1,0 +1,35 @@
+"""A submitted program's child trains in a job of its own, which a later attempt cannot keep."""
+
+import pytest
+
+PROGRAM = """
+    import os, subprocess, sys
+    import drumline as dl
+
+    def fit(gang):
+        gang.track(nights=(nights := []))
+        for epoch in gang.epochs(1):
+            nights.append(sys.argv[1])
+
+    def child(night):
+        subprocess.run([sys.executable, __file__, night], check=True)
+
+    if sys.argv[1:]:
+        dl.train(fit, workers=1, name="model", init_from=None if sys.argv[1] == "first" else "model")
+    else:
+        dl.once("monday", lambda: child("monday"))
+        if os.environ["FAIL"] != "before":
+            child("tuesday")
+        sys.exit(os.environ["FAIL"] != "no")
+"""
+SHOW = "import drumline as dl; print(*dl.load_checkpoint('model').state['nights'])"
+
+
+@pytest.mark.parametrize("fails", ["before", pytest.param("after", marks=pytest.mark.xfail)])
+def test_a_child_never_starts_from_its_own_result(make_cluster, fails):
+    c = make_cluster(nodes=2, slots=1)
+    c.cli("submit", program := c.write(PROGRAM), "--", "first")
+    assert c.cli("submit", "--key=week", f"--env=FAIL={fails}", program, check=False).returncode == 1
+    retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check=fails == "before")
+    assert c.run(SHOW).stdout == "first monday tuesday\n"
+    assert ("dl.once" in retry.output and retry.returncode == 1) == (fails == "after")
