@@ -25,7 +25,7 @@ PROGRAM = """
 SHOW = "import drumline as dl; print(*dl.load_checkpoint('model').state['nights'])"
 
 
-@pytest.mark.parametrize("fails", ["before", pytest.param("after", marks=pytest.mark.xfail)])
+@pytest.mark.parametrize("fails", ["before", "after"])
 def test_a_child_never_starts_from_its_own_result(make_cluster, fails):
     c = make_cluster(nodes=2, slots=1)
     c.cli("submit", program := c.write(PROGRAM), "--", "first")
@@ -33,3 +33,13 @@ def test_a_child_never_starts_from_its_own_result(make_cluster, fails):
     retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check=fails == "before")
     assert c.run(SHOW).stdout == "first monday tuesday\n"
     assert ("dl.once" in retry.output and retry.returncode == 1) == (fails == "after")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a child is known only by its arguments")
+def test_nor_does_one_whose_arguments_differ_in_each_attempt(make_cluster):
+    c = make_cluster(nodes=2, slots=1)
+    program = c.write(PROGRAM.replace("__file__, night]", "__file__, night, os.urandom(4).hex()]"))
+    c.cli("submit", program, "--", "first")
+    for fails in "after", "no":
+        c.cli("submit", "--key=week", f"--env=FAIL={fails}", program, check=False)
+    assert c.run(SHOW).stdout == "first monday tuesday\n"

@@ -62,6 +62,20 @@ def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
     return [gang for gang in named if gang.record.generations and not gang.record.deleted]
 
 
+def check_child(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> None:
+    """Raises `ResumeError` if a child process that runs again might start from its own result."""
+    if not (parent := jobs.all.get(request.parent or "")) or request.resume or not request.has_loaded:
+        return
+    for run in (gang.record for gang in trained(runs, request.name)):
+        is_same = (run.parent, run.command, run.state) == (request.parent, request.command, "finished")
+        if is_same and run.parent_attempt < parent.record.attempt:
+            raise ResumeError(
+                f"a child process with these arguments finished run {run.id} of {run.name!r} in an earlier "
+                "attempt, and this one might start from that result. Take that child out of the program to "
+                "retry now. In future, start each in dl.once, with arguments of its own"
+            )
+
+
 def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunRecord:
     """The run that `resume=True` continues. Raises `ResumeError` if there is none, or its terms differ."""
     if request.name is None:

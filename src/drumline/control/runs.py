@@ -152,6 +152,8 @@ class Runs:
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         record.parent, record.goes_with_job = request.parent, request.name is None
         record.is_group = request.is_group
+        if parent := self._jobs.all.get(request.parent or ""):
+            record.parent_attempt, record.command = parent.record.attempt, request.command
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)
@@ -166,6 +168,7 @@ class Runs:
         if request.workers < 1 or request.slots_per_worker < 1:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
         resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
+        resuming.check_child(self.all, self._jobs, request)
         fewest = request.min_workers or request.workers
         if reason := misfit(fewest, self._need_of(request), self._membership.could_return()):
             raise GangRefusedError(reason)

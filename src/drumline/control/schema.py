@@ -181,6 +181,8 @@ class RunRecord(Record):
     slots_asked: int = 0  # For each member, before its memory is counted. 0.6.0 noted none.
     is_group: bool = False  # As in `OpenRun`.
     stands: bool = False  # `saved` is unconfirmed, but someone may have it, so it is never withdrawn.
+    parent_attempt: int = 0
+    command: str = ""  # As in `OpenRun`.
 
     @property
     def may_be_withdrawn(self) -> bool:
