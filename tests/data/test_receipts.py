@@ -238,3 +238,23 @@ def test_a_commit_of_format_2_is_completed(tmp_path):
     table.folder.look()
     assert [(each.number, each.write.tag) for each in table.folder.receipts] == [(1, "a0"), (2, "b0")]
     assert table.folder.whole_writes() == {"b0"}
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_whole_table_that_is_copied_back_beside_its_successor_is_not_left_out(s3_store, in_s3):
+    in_s3.write(days(a=1))
+    backup = objects_in(s3_store, "t/")
+    in_s3.write(days(a=2), overwrite=True)
+    s3_store.objects |= backup
+    with pytest.raises(dl.InputError, match="rename"):
+        in_s3.ids()
+
+
+@pytest.mark.xfail(strict=True)
+def test_nor_is_one_of_0_6_0_whose_receipt_came_back_with_it():
+    old, new = (receipts.Receipt(number, "s3://b/t", 1, WriteId(f"a{number}", 0)) for number in (1, 2))
+    times = {old: 5 * 10**9, new: 0}
+    stored = [File(f"s3://b/t/{each.name}", 0, at) for each, at in times.items()]
+    parts = [File(f"s3://b/t/{each.write.part(0, 1, 1)}", 1, at) for each, at in times.items()]
+    slips = [Slip("s3://b/t", new.write, 1, old.write)]
+    assert late_copies.find(parts, [], stored, slips) == (set(), {parts[0].path})

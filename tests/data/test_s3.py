@@ -15,6 +15,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import polars as pl
 import pytest
+from botocore.client import BaseClient
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from botocore.session import Session
@@ -31,6 +32,7 @@ from drumline.rpc.sockets import split_address
 from tests.data import paused_writer
 from tests.data.lake import tables
 from tests.data.reading import read
+from tests.data.test_table_model import History
 from tests.support.waiting import wait_for
 
 pytestmark = [
@@ -291,3 +293,33 @@ def test_a_listing_goes_on_past_a_page_that_emptied_folders_have_used_up(s3):
         s3.client.delete_object(Bucket="logs", Key=f"days/day={day}/a")
     listed = [each.path for each in S3Client(s3.options()).list("logs/days", recursive=True)]
     assert listed == [f"s3://logs/days/day={day}/a" for day in range(1005, 2020)]
+
+
+@pytest.fixture
+def short_pages(monkeypatch):
+    call = BaseClient._make_api_call
+
+    def with_short_pages(client, operation, fields):
+        return call(client, operation, fields | {"MaxKeys": 3} if operation == "ListObjectsV2" else fields)
+
+    monkeypatch.setattr(BaseClient, "_make_api_call", with_short_pages)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("seed", range(3))
+def test_a_listing_is_whole_wherever_emptied_folders_fill_its_pages(s3, short_pages, seed):
+    draw, client, root = random.Random(seed), S3Client(s3.options()), f"gaps{seed}/t"
+    folders = [f"{root}/year={year}/day={day}" for year in range(3) for day in range(15)]
+    keys = {f"{folder}/{name}" for folder in folders for name in (".drumline/slip", "a", "b")}
+    keys |= {f"{root}/part-{n}" for n in range(8)} | {f"{root}/year=1/{name}" for name in ("_SUCCESS", "z")}
+    dropped = tuple(f"{each}/" for each in draw.sample(folders, 36))
+    for key in keys:
+        s3.put(key, b"1")
+    client.delete_many([f"logs/{key}" for key in keys if key.startswith(dropped)])
+    left = sorted(f"s3://logs/{key}" for key in keys if not key.startswith(dropped))
+    assert [each.path for each in client.list(f"logs/{root}", False, "part-")] == left[:8]
+    assert sorted(each.path for each in client.list(f"logs/{root}", recursive=True)) == left
+
+
+def test_a_table_equals_its_model_under_short_pages(s3, short_pages, connected):
+    History("s3://logs/model/t", s3.options(), seed=0).run(12)

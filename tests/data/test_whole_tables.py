@@ -2,8 +2,10 @@
 
 import os
 import shutil
+from datetime import datetime
 
 import duckdb
+import pandas as pd
 import polars as pl
 import pytest
 
@@ -246,3 +248,45 @@ def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monke
         "s3://b/a" if place == "s3" else tmp_path / "a", storage_options=s3_store.options()
     )
     assert read(rows, 1 << 20, ["n", "t"]).equals(pl.read_parquet(tmp_path / "a", columns=["n", "t"]))
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(
+    "values",
+    [("New York", "San Jose"), (True, False), (None, 1), (datetime(2027, 1, 9), datetime(2027, 1, 8))],
+)
+def test_a_partition_is_not_written_again_under_another_spelling(tmp_path, s3_store, values):
+    options = {"overwrite": True, "storage_options": s3_store.options()}
+    rows, (old, new) = dl.from_polars(pl.DataFrame({"key": values, "day": 1, "n": 1}).head(1)), values
+    for table in tmp_path, "s3://b/t":
+        rows.write_parquet(table, partition_by=["key", "day"], **options)
+        for below in "", "/day=1":
+            with pytest.raises(dl.PlanError, match="the same partition"):
+                rows.write_parquet(f"{table}/key={old}{below}", **options)
+        for folder in f"key={old}/day=2", f"key={new}":
+            rows.write_parquet(f"{table}/{folder}", **options)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("empty_day", [1, 2])
+def test_a_partitioned_night_without_rows_leaves_the_table_readable(tmp_path, empty_day):
+    for day in 1, 2, 3:
+        rows = dl.range(4).with_columns(city=pl.col("id") % 2).filter(pl.col("id") < 4 * (day != empty_day))
+        rows.write_parquet(tmp_path / f"day={day}", partition_by="city")
+        assert dl.read_parquet(tmp_path / f"day={day}").collect().sort("id").equals(rows.collect())
+        assert dl.read_parquet(tmp_path / f"day={day}").schema == rows.schema
+    frames = [dl.read_parquet(tmp_path).collect(), pl.read_parquet(tmp_path), pd.read_parquet(tmp_path)]
+    frames.append(duckdb.sql(f"from '{tmp_path}/**/*.parquet'").pl())
+    assert [(each.shape, sum(each["city"])) for each in frames] == [((8, 3), 4)] * 4
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_table_inside_another_is_judged_by_the_last_write_to_either(tmp_path):
+    by_day([0]).write_parquet(tmp_path / "inner/day=0")
+    for _ in range(3):
+        by_day([0]).write_parquet(tmp_path, overwrite=True)
+    by_day([1, 2]).write_parquet(tmp_path / "inner/deeper", partition_by="day")
+    assert dl.read_parquet(tmp_path / "inner").count() == 2
+    next(tmp_path.glob("inner/deeper/day=1/*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match="day=1 has none of the files"):
+        dl.read_parquet(tmp_path, hive_partitioning=False)

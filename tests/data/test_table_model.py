@@ -1,0 +1,119 @@
+"""Random writes, compactions and changes by hand. Each read must equal a plain model of the table."""
+
+import itertools
+import os
+import random
+import re
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.io.receipts import is_within
+from drumline.data.output_folder import Folder
+
+pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
+
+SEEDS, STEPS = int(os.environ.get("TABLE_SEEDS", 3)), 30
+PARTITIONS = [f"{above}/day={day}" for above in ("", "/inner") for day in range(3)]
+FOLDERS = ["", "", "", "/inner", "/inner/deeper", *PARTITIONS[:4]]
+
+
+class History:
+    """`model` has the ids that lie in each folder, and a folder is named from the table."""
+
+    def __init__(self, name, options, seed):
+        self.name, self.options, self.random = name, {"storage_options": options}, random.Random(seed)
+        self.files, self.path = (folder := Folder(name, options)).destination, folder.path
+        self.model, self.backups, self.ids, self.put_back = {}, [], itertools.count(), set()
+
+    def run(self, steps):
+        changes = [self.write, self.compact, self.drop, self.back_up, self.restore]
+        for change in self.random.choices(changes, [4, 2, 1, 2, 2], k=steps):
+            change()
+            for folder in "", self.random.choice(FOLDERS):
+                self.check(folder)
+
+    def within(self, folder):
+        return {each: ids for each, ids in self.model.items() if is_within(each, folder)}
+
+    def replace(self, folder, contents):
+        kept = {each: ids for each, ids in self.model.items() if not is_within(each, folder)}
+        self.model = kept | {folder + below: ids for below, ids in contents.items() if ids}
+
+    def rows(self, folder):
+        return dl.read_parquet(self.name + folder, hive_partitioning=False, **self.options)
+
+    def check(self, folder):
+        wanted = sorted(itertools.chain(*self.within(folder).values()))
+        try:
+            assert (
+                sorted(self.rows(folder + self.random.choice(["", "/**/*.parquet"])).collect()["id"])
+                == wanted
+            )
+        except dl.InputError as error:
+            if doubtful := re.match(r"s3://(\S+) .* rename it", str(error)):
+                assert doubtful[1] in self.put_back
+                self.files.move(
+                    doubtful[1], f"{os.path.dirname(doubtful[1])}/restored-{next(self.ids)}.parquet"
+                )
+                self.files.delete(doubtful[1])
+                return self.check(folder)
+            if wanted or not re.search("no such file|no file matches", str(error)):
+                raise
+
+    def write(self):
+        ids, blocks = list(itertools.islice(self.ids, self.random.randint(1, 6))), self.random.randint(1, 3)
+        rows = dl.range(len(ids), blocks).select(pl.col("id") + ids[0]).with_columns(day=pl.col("id") % 3)
+        folder, overwrite = self.random.choice(FOLDERS), self.random.random() < 0.8
+        if overwrite or not self.within(folder):
+            return self.commit(rows, ids, folder, overwrite)
+        with pytest.raises(dl.PlanError, match="already has files"):
+            rows.write_parquet(self.name + folder, **self.options)
+
+    def compact(self):
+        if ids := list(itertools.chain(*self.within(folder := self.random.choice(FOLDERS)).values())):
+            self.check(folder)
+            self.commit(self.rows(folder).repartition(1), ids, folder, overwrite=True)
+
+    def commit(self, rows, ids, folder, overwrite):
+        key = "day" if folder not in PARTITIONS and self.random.random() < 0.7 else None
+        print("write", repr(folder), ids, key)
+        rows.write_parquet(self.name + folder, partition_by=key, overwrite=overwrite, **self.options)
+        by_day = {f"/day={day}": [id for id in ids if id % 3 == day] for day in range(3)}
+        self.replace(folder, by_day if key else {"": ids})
+
+    def drop(self, folder=None):
+        print("drop", folder := folder or self.random.choice(PARTITIONS))
+        self.files.delete_folder(self.path + folder)
+        self.replace(folder, {})
+
+    def back_up(self):
+        for folder in (each for each in PARTITIONS if each in self.model):
+            paths = [entry.path for entry in self.files.entries(self.path + folder, recursive=True)]
+            files = {path.removeprefix(self.path + folder): self.files.read(path) for path in paths}
+            self.backups.append((folder, files, self.model[folder]))
+
+    def restore(self):
+        """To its own place or as a copy in another's, with the hidden files or without."""
+        if not self.backups:
+            return
+        home, files, ids = self.random.choice(self.backups)
+        folder = self.random.choice([home, home, self.random.choice(PARTITIONS)])
+        self.drop(folder)
+        print("restore", home, ids, "ending:", ending := self.random.choice(["", ".parquet"]))
+        self.files.make_folder(self.path + folder)
+        for name in (name for name in files if name.endswith(ending)):
+            self.files.write(self.path + folder + name, files[name])
+            self.put_back.add(self.path + folder + name)
+        self.replace(folder, {"": ids})
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_on_a_disk(tmp_path, seed):
+    History(f"{tmp_path}/t", {}, seed).run(STEPS)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_in_s3(s3_store, seed):
+    History("s3://b/t", s3_store.options(), seed).run(STEPS)
