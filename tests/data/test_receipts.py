@@ -240,7 +240,6 @@ def test_a_commit_of_format_2_is_completed(tmp_path):
     assert table.folder.whole_writes() == {"b0"}
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_whole_table_that_is_copied_back_beside_its_successor_is_not_left_out(s3_store, in_s3):
     in_s3.write(days(a=1))
     backup = objects_in(s3_store, "t/")
@@ -250,7 +249,6 @@ def test_a_whole_table_that_is_copied_back_beside_its_successor_is_not_left_out(
         in_s3.ids()
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_is_one_of_0_6_0_whose_receipt_came_back_with_it():
     old, new = (receipts.Receipt(number, "s3://b/t", 1, WriteId(f"a{number}", 0)) for number in (1, 2))
     times = {old: 5 * 10**9, new: 0}

@@ -305,7 +305,6 @@ def short_pages(monkeypatch):
     monkeypatch.setattr(BaseClient, "_make_api_call", with_short_pages)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("seed", range(3))
 def test_a_listing_is_whole_wherever_emptied_folders_fill_its_pages(s3, short_pages, seed):
     draw, client, root = random.Random(seed), S3Client(s3.options()), f"gaps{seed}/t"

@@ -250,7 +250,6 @@ def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monke
     assert read(rows, 1 << 20, ["n", "t"]).equals(pl.read_parquet(tmp_path / "a", columns=["n", "t"]))
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     "values",
     [("New York", "San Jose"), (True, False), (None, 1), (datetime(2027, 1, 9), datetime(2027, 1, 8))],
@@ -267,7 +266,6 @@ def test_a_partition_is_not_written_again_under_another_spelling(tmp_path, s3_st
             rows.write_parquet(f"{table}/{folder}", **options)
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("empty_day", [1, 2])
 def test_a_partitioned_night_without_rows_leaves_the_table_readable(tmp_path, empty_day):
     for day in 1, 2, 3:
@@ -280,7 +278,6 @@ def test_a_partitioned_night_without_rows_leaves_the_table_readable(tmp_path, em
     assert [(each.shape, sum(each["city"])) for each in frames] == [((8, 3), 4)] * 4
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_table_inside_another_is_judged_by_the_last_write_to_either(tmp_path):
     by_day([0]).write_parquet(tmp_path / "inner/day=0")
     for _ in range(3):
@@ -290,3 +287,21 @@ def test_a_table_inside_another_is_judged_by_the_last_write_to_either(tmp_path):
     next(tmp_path.glob("inner/deeper/day=1/*.parquet")).unlink()
     with pytest.raises(dl.InputError, match="day=1 has none of the files"):
         dl.read_parquet(tmp_path, hive_partitioning=False)
+
+
+def test_so_it_does_with_a_key_of_any_type(tmp_path):
+    types = [
+        pl.String,
+        pl.Categorical,
+        pl.Enum(["a"]),
+        pl.Boolean,
+        pl.Date,
+        pl.Time,
+        pl.Datetime("ms", "Asia/Tokyo"),
+    ]
+    schema = {
+        f"k{at}": each for at, each in enumerate([*types, pl.Decimal(5, 2), pl.Float32, pl.Null, pl.Int8])
+    }
+    rows = pl.DataFrame(schema=schema)
+    dl.from_polars(rows).write_parquet(tmp_path / "day=1", partition_by=list(schema)[:-1])
+    assert dl.read_parquet(tmp_path / "day=1").collect().schema == rows.schema

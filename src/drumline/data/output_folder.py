@@ -9,6 +9,7 @@ from typing import Any
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.enclosing import Enclosing, table_with_log
+from drumline.data.io.hive import same_partitions
 from drumline.data.io.leftovers import is_leftover, is_partition
 from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
@@ -145,7 +146,25 @@ class Folder:
                 f"write_parquet: {self.name} already has files. Pass overwrite=True to replace them."
             )
         self._refuse_rows_that_stay(self.before)
+        for other in () if old else sorted(self._spellings(self.path) - {self.path}):
+            if _parquet_files(self.destination.entries(other, recursive=True)):
+                raise PlanError(
+                    f"write_parquet: {self.name} is the same partition as {other}, whose rows would be read "
+                    "with the new ones. Nothing was written. Write to that folder."
+                )
         return [*old, *self._slips]
+
+    def _spellings(self, folder: str) -> set[str]:
+        """The folders that have this one's keys and values."""
+        above, name = os.path.split(folder)
+        if not above or not is_partition(name):
+            return {folder}
+        found = set[str]()
+        for parent in self._spellings(above):
+            with contextlib.suppress(PermissionError, BadKeysError):
+                names = (os.path.basename(e.path) for e in self.destination.entries(parent) if e.is_folder)
+                found |= {os.path.join(parent, each) for each in same_partitions(name, names)}
+        return found
 
     def _refuse_table_formats(self, entries: Iterable[Entry]) -> None:
         """Their logs would name deleted files, and none of the new ones."""

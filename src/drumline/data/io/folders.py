@@ -10,7 +10,7 @@ from posixpath import basename, splitext
 from typing import Literal
 
 from drumline.data.io import late_copies
-from drumline.data.io.enclosing import Enclosing, LoggedTable, table_with_log
+from drumline.data.io.enclosing import Enclosing, LoggedTable, table_with_log, upwards
 from drumline.data.io.late_copies import LateCopies
 from drumline.data.io.leftovers import is_doubtful_name, is_left_out, is_leftover, is_partition
 from drumline.data.io.receipts import RECEIPT, is_within
@@ -151,6 +151,10 @@ class FolderSearch:
         empty = [each for each in bare if _is_empty(self._list_if_allowed(each))]
         for folder in empty:
             self._note_writes(self._signs_in(folder))
+        # One that was written by itself may have been emptied by a write to any folder above.
+        written = {_parent(file.path) for file in self.receipts}.intersection(empty)
+        for above in {each for folder in written for each in upwards(folder) if each}:
+            self._note_receipts(self._signs_in(above))
         return empty
 
     def note_writes_to(self, folder: str) -> None:
@@ -159,9 +163,12 @@ class FolderSearch:
         if is_partition(basename(folder)):
             self.note_writes_to(_parent(folder))
 
+    def _note_receipts(self, contents: Contents) -> None:
+        self.receipts |= {file for file in contents.files if basename(file.path).startswith(RECEIPT)}
+
     def _note_writes(self, contents: Contents) -> None:
         self.parts |= {file for file in contents.files if is_part(file.path)}
-        self.receipts |= {file for file in contents.files if basename(file.path).startswith(RECEIPT)}
+        self._note_receipts(contents)
         self._slips |= {slip for file in contents.files if (slip := slip_at(file.path))}
         self._slips_folders |= {path for path in contents.folders if basename(path) == SLIPS_FOLDER}
         self.markers += [file.path for file in contents.files if marked_by(file.path)]

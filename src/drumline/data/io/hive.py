@@ -1,7 +1,8 @@
 """Columns that are kept in folder names, as in `logs/day=2027-01-05/part-0.csv`."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 from urllib.parse import unquote
 
@@ -87,6 +88,18 @@ def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
                 f"{folder}: {partition[key]!r} is no {dtype}. Choose the type of {key!r} with hive_schema=."
             ) from None
     return values
+
+
+def same_partitions(name: str, siblings: Iterable[str]) -> list[str]:
+    """The names that give a reader the same key and value as this one. Python spells a null `None`."""
+    [(key, value)] = partition_of(name).items()
+    values = {each: own[key] for each in siblings if key in (own := partition_of(each))}
+    texts = {value, *values.values()}
+    meanings: dict[str | None, object] = {each: None if each == "None" else each for each in texts}
+    if (dtype := _type_of(key, texts)) != pl.String:
+        with suppress(pl.exceptions.PolarsError):
+            meanings = dict(zip(texts, _parse(texts, schema={"value": dtype}).to_physical(), strict=True))
+    return [each for each in values if meanings[values[each]] == meanings[value]]
 
 
 def _type_of(key: str, values: set[str | None]) -> Any:

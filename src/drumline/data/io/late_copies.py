@@ -68,5 +68,7 @@ def find(
         elif not slip.parts:
             found.doubtful.add(part.path)
         elif counts[slip.folder, slip.write] == slip.parts:
-            (found.doubtful if place in vouched else found.certain).add(part.path)
+            # A restore brings the write's slip or its receipt along.
+            may_be_restored = place in vouched or own.at_ns > made.get(slip.write, own).at_ns
+            (found.doubtful if may_be_restored else found.certain).add(part.path)
     return found

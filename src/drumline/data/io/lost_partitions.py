@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Collection, Iterator
+from itertools import accumulate
 from posixpath import dirname
 
 from drumline.data.io.enclosing import upwards
@@ -10,6 +11,7 @@ from drumline.data.io.folders import FolderSearch
 from drumline.data.io.receipts import home_of, is_within, receipt_at
 from drumline.data.io.slips import digest_of
 from drumline.data.io.storage import File, Inode
+from drumline.data.io.written_names import written_by
 
 _LONGEST_COMMIT_NS = 60 * 10**9  # On a disk, from staging the receipt to taking the last marker out.
 _ADVICE = (
@@ -26,16 +28,22 @@ def lost_partitions(search: FolderSearch, files: Collection[File], named: Collec
     filled = {slip.folder for slip in slips if slip.parts and not slip.partition and slip[:2] not in replaced}
     noted = {(slip.write, slip.partition) for slip in slips}
     for folder in empty:
-        last = max((newest[each][0] for each in upwards(folder) if each in newest), default=None)
-        is_of_last = last and (last.folder == folder or (last.write, digest_of(folder, last.folder)) in noted)
-        if folder in filled or is_of_last:
+        # Each has replaced those before it, which lie further in.
+        writes = list(accumulate((newest[each][0] for each in upwards(folder) if each in newest), max))
+        is_noted = any((each.write, digest_of(folder, each.folder)) in noted for each in writes)
+        if folder in filled or is_noted or (writes and writes[-1].folder == folder):
             yield f"{folder} has none of the files that write_parquet put there, {_ADVICE}"
-    with_slips = {slip.write for slip in slips}
+    with_slips, emptied = {slip.write for slip in slips}, {slip.folder for slip in slips if not slip.parts}
     for table, (receipt, file) in newest.items():
         if not (wanted := receipt.spread.partitions) or not any(is_within(table, each) for each in named):
             continue
         if len(present := {dirname(each.path) for each in files if is_within(each.path, table)}) >= wanted:
             continue
+        is_covered = present or any(each in newest for each in upwards(dirname(table)))
+        if is_covered and all(
+            written_by(each.path) != receipt.write for each in files if is_within(each.path, table)
+        ):
+            continue  # A write further out has replaced it.
         share = f"{len(present):,} of the table's {wanted:,} partitions"
         if receipt.spread.home != home_of(file.version.number if isinstance(file.version, Inode) else table):
             yield (
@@ -43,7 +51,7 @@ def lost_partitions(search: FolderSearch, files: Collection[File], named: Collec
                 f"read {table}/* instead."
             )
         elif receipt.write not in with_slips:  # Release 0.6.0 did not say which folders it had filled.
-            inside = [folder for folder in empty if is_within(folder, table)]
+            inside = [folder for folder in empty if is_within(folder, table) and folder not in emptied]
             inside = _emptied_since(file, inside, present) if inside and table.startswith("/") else inside
             yield from (f"{table} has {share}, and {folder} is empty, {_ADVICE}" for folder in inside)
 

@@ -18,7 +18,9 @@ def split(frame: pl.DataFrame, keys: Sequence[str]) -> tuple[pl.DataFrame, dict[
     if not keys or len(keys) == frame.width:
         return frame, {}
     row = {
-        f"{at} {column.name}": column.gather([0]) for at, column in enumerate(frame) if column.name in keys
+        f"{at} {column.name}": column.gather([0]) if frame.height else column.clear(1)
+        for at, column in enumerate(frame)
+        if column.name in keys
     }
     pl.DataFrame(row).write_ipc_stream(data := io.BytesIO(), compat_level=pl.CompatLevel.oldest())
     return frame.drop(pl.selectors.by_name(keys)), {NOTE: base64.b64encode(data.getvalue()).decode()}

@@ -19,6 +19,7 @@ from drumline.data.io.s3_errors import (
     S3Error,
     as_s3_errors,
 )
+from drumline.data.io.s3_gaps import with_skipped
 from drumline.data.io.s3_options import S3Endpoint, settings_of
 from drumline.data.io.storage import File
 
@@ -36,6 +37,7 @@ _TELL_AFTER_S = 10
 _SILENCE_S = 10
 _RENEWALS = 3  # The driver may lend keys that have expired as well.
 _answered: set[S3Endpoint] = set()
+_skipping: set[S3Endpoint] = set()  # See `s3_gaps.py`.
 _creation_lock = threading.Lock()  # A botocore session is not safe for threads, though its clients are.
 
 
@@ -65,20 +67,28 @@ class S3Client:
 
         A folder's marker is a file that ends in `/`.
         """
+        items = self._pages(folder, recursive, start)
+        if recursive:
+            files = [each for each in items if isinstance(each, File)]
+            if self._settings.endpoint in _skipping:
+                root = SCHEME + folder.removeprefix(SCHEME)
+                files = with_skipped(files, root, partial(self._pages, recursive=False), REQUESTS_AT_ONCE)
+            items = iter(files)
+        yield from items
+
+    def _pages(self, folder: str, recursive: bool, start: str = "") -> Iterator[File | str]:
         bucket, key = _place(folder).values()
         prefix = f"{key}/{start}" if key else start
         query = {"Bucket": bucket, "Prefix": prefix} | ({} if recursive else {"Delimiter": "/"})
         while True:
             page = self._request(lambda s3: s3.list_objects_v2(**query))
+            if "seaweedfs" in page["ResponseMetadata"]["HTTPHeaders"].get("server", "").lower():
+                _skipping.add(self._settings.endpoint)
             yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
             yield from (f"{SCHEME}{bucket}/{item['Prefix'][:-1]}" for item in page.get("CommonPrefixes", ()))
-            if page.get("IsTruncated"):
-                query["ContinuationToken"] = page["NextContinuationToken"]
-            elif recursive and page.get("Contents") and _may_end_early(page):
-                query.pop("ContinuationToken", None)
-                query["StartAfter"] = page["Contents"][-1]["Key"]
-            else:
+            if not page.get("IsTruncated"):
                 return
+            query["ContinuationToken"] = page["NextContinuationToken"]
 
     def read(self, path: str, span: range | None = None) -> tuple[bytes, File]:
         """The bytes, and the object from which they came."""
@@ -215,11 +225,6 @@ def _session() -> Any:
     for operation, root in (roots | {"DeleteObjects": b"DeleteResult"}).items():
         session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
     return session
-
-
-def _may_end_early(page: Mapping[str, Any]) -> bool:
-    """SeaweedFS lets empty folders use up a page, and then says that there is no more."""
-    return "seaweedfs" in page["ResponseMetadata"]["HTTPHeaders"].get("server", "").lower()
 
 
 def _require_result(root: bytes, response_dict: dict[str, Any], **_: Any) -> None:

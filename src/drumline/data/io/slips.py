@@ -8,11 +8,12 @@ from a restore. On a disk the folder itself shows whether it was dropped, and th
 import os
 import re
 from collections.abc import Iterable, Mapping
-from posixpath import dirname
+from posixpath import basename, dirname
 from typing import NamedTuple
 
 import xxhash
 
+from drumline.data.io.leftovers import is_partition
 from drumline.data.io.written_names import WriteId, written_by
 
 SLIP = ".drumline-slip-"
@@ -46,19 +47,17 @@ def digest_of(partition: str, table: str) -> str:
     return xxhash.xxh64_hexdigest(os.fsencode(partition[len(table) + 1 :]))
 
 
-def slips_on_disk(
-    write: WriteId, parts: Mapping[str, int], partitions: Iterable[str], table: str
-) -> list[Slip]:
+def slips_on_disk(write: WriteId, parts: Mapping[str, int], table: str) -> list[Slip]:
+    """For each partition. `parts` is by folder."""
+    digests = {each: "" if each == table else digest_of(each, table) for each in parts}
     return [
-        Slip(table, write, parts[each], None, digest_of(each, table)) for each in partitions if each != table
+        Slip(table, write, parts[each], None, digests[each]) for each in parts if is_partition(basename(each))
     ]
 
 
-def slips_in_s3(
-    write: WriteId, parts: Mapping[str, int], partitions: Iterable[str], replaced: Iterable[str]
-) -> list[Slip]:
-    """For these partitions and the folders of these replaced files. `parts` is by folder."""
+def slips_in_s3(write: WriteId, parts: Mapping[str, int], replaced: Iterable[str]) -> list[Slip]:
+    """For each folder that gets parts, or loses one of these files."""
     gone = {(dirname(path), old) for path in replaced if (old := written_by(path))}
-    others = set(partitions) - {folder for folder, _ in gone}
+    others = parts.keys() - {folder for folder, _ in gone}
     wanted = [*sorted(gone), *((folder, None) for folder in sorted(others))]
     return [Slip(folder, write, parts.get(folder, 0), old) for folder, old in wanted]

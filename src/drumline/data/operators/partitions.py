@@ -7,6 +7,7 @@ import polars as pl
 
 from drumline.data.io.hive import NULL_FOLDER, as_text
 from drumline.data.io.leftovers import is_leftover
+from drumline.data.io.numbers import is_text
 from drumline.data.operators.context import Context, Frames
 from drumline.errors import PlanError
 
@@ -36,6 +37,18 @@ def by_folder(frame: pl.DataFrame, keys: Sequence[str]) -> Iterator[tuple[str, p
     texts = pl.DataFrame([as_text(key) for key in pl.concat(part.head(1) for part in parts).select(names)])
     for values, part in zip(texts.iter_rows(named=True), parts, strict=True):
         yield "".join(f"{_folder_name(key, values[key])}/" for key in keys), part
+
+
+def folder_for_no_rows(schema: pl.Schema, keys: Sequence[str]) -> str:
+    """Each key is its type's zero, since pandas fails on a null."""
+    zeros = {key: _zero_of(schema[key]) for key in keys}
+    return "".join(f"{_folder_name(key, as_text(zero).item())}/" for key, zero in zeros.items())
+
+
+def _zero_of(dtype: pl.DataType) -> pl.Series:
+    if isinstance(dtype, pl.Enum):
+        return pl.Series([dtype.categories.first()])
+    return pl.Series([0]).cast(pl.String if is_text(dtype) else dtype, strict=False)
 
 
 def _folder_name(key: str, value: str | None) -> str:
