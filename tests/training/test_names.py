@@ -3,10 +3,12 @@
 import threading
 import time
 
+import numpy as np
 import pytest
 
 import drumline as dl
 from tests.support.waiting import wait_for
+from tests.training.programs import crash_once_saved
 
 
 def weight(**options):
@@ -41,3 +43,24 @@ def test_another_jobs_newer_run_does_not_take_the_place_of_its_own(connected, is
     dl.get(dl.remote(train).remote()) if is_in_task else train()
     connected.run("import drumline as dl; dl.train(lambda gang: gang.track(w=[2]), workers=1, name='m')")
     assert weight() == dl.get(dl.remote(weight).remote()) == 1
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.usefixtures("connected")
+def test_a_name_does_not_give_a_half_trained_model():
+    def fit(gang):
+        gang.track(weights=np.ones(1))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "half", 4)
+
+    with pytest.raises(dl.GangFailedError):
+        dl.train(fit, dl.range(120), workers=1, name="half", checkpoint_every=4, max_restarts=0)
+    saved = dl.load_checkpoint("half")
+    assert (saved.step, saved.outcome) == (4, "failed")
+    with pytest.raises(dl.ResumeError, match=f"has finished.*{saved.run}"):
+        saved.state["weights"]
+    with pytest.raises(dl.ResumeError, match=f"has finished.*{saved.run}"):
+        dl.train(fit, dl.range(10), workers=1, init_from="half")
+    assert dl.load_checkpoint(saved.run).state == dl.load_checkpoint("half", running=True).state
+    assert dl.train(fit, dl.range(10), workers=1, init_from=saved.run).steps == 1

@@ -5,10 +5,12 @@ import re
 import threading
 import time
 
+import numpy as np
 import pytest
 
 import drumline as dl
-from tests.training.test_first_set_up import restarted
+from tests.training.programs import crash_once_saved
+from tests.training.test_first_set_up import restarted, train
 
 pytestmark = pytest.mark.usefixtures("connected")
 DAY_S = 86_400
@@ -109,3 +111,37 @@ def test_a_renewed_credential_stays_new_and_the_program_says_so(what, capfd):
 def test_a_threads_id_and_the_programs_own_clock_reading_are_no_edits():
     first, second = time.time(), time.time()
     assert resumed("reading", lambda at: (at, threading.get_ident()), first, second)[0] == second
+
+
+@pytest.mark.xfail(strict=True)
+def test_only_what_was_made_from_a_copy_of_the_generation_stays_new(tmp_path):
+    def fit(gang):
+        generation, names = gang.generation, {}
+        count = len(list(tmp_path.iterdir()))
+        (tmp_path / (version := f"v{count}")).touch()
+        print(generation, version)
+        log = f"try-{generation}"
+        names["log"] = log + ".txt"
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "version", 4)
+        return count, version, generation, names["log"]
+
+    assert train(fit, "version", 1).values == [(0, "v0", 1, "try-1.txt")]
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("form", [np.asarray, np.ndarray.tolist, np.ndarray.tobytes])
+def test_a_large_constant_that_differs_at_every_start_stops_a_restart(form):
+    with pytest.raises(dl.ResumeError, match=r"another fit\.made.*track it"):
+        restarted(lambda gang: form(np.random.default_rng().random(2**14)), form.__name__, len)
+
+
+def test_a_large_dict_in_another_order_and_an_unwritten_tensor_do_not():
+    def make(gang):
+        import torch
+
+        torch.full([20_000], gang.step + 0.5)  # The next tensor gets this one's memory.
+        return torch.empty(20_000), dict.fromkeys(np.random.default_rng().permutation(2**15).tolist(), 1)
+
+    assert restarted(make, "order", len, generations=3) == (2, 2)
