@@ -45,7 +45,6 @@ def test_another_jobs_newer_run_does_not_take_the_place_of_its_own(connected, is
     assert weight() == dl.get(dl.remote(weight).remote()) == 1
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.usefixtures("connected")
 def test_a_name_does_not_give_a_half_trained_model():
     def fit(gang):
