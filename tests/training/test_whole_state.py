@@ -81,7 +81,6 @@ def test_a_time_limit_around_the_steps_excuses_nothing_that_they_set():
     assert {name for name, _ in one.items() ^ two.items()} == {"fit.elapsed"}
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_key_that_no_code_spells_is_in_no_name():
     secret = "".join(reversed("terces a"))
     one, other = (digests_of({secret: n}) for n in (1, 2))

@@ -16,6 +16,7 @@ from drumline.training.checkpoints.format import STATELESS
 from drumline.training.collectives.pickling import dumps
 from drumline.training.member.carried import arrays, buffers
 from drumline.training.member.carried.bytecode import branches_in
+from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.digests import MOST_NAMED_ENTRIES, array_digest
 from drumline.training.member.carried.exempt import is_progress_bar
 from drumline.training.member.carried.kinds import Kind, are_plain, contents, kind_of
@@ -86,7 +87,7 @@ class WholeState:
         for found in walk(roots, classify, with_values=True):
             path, obj, kind, held, edges, slot = found
             is_named = path[:-1] in with_named_entries
-            name = names[path] = ".".join(map(str, path)) if is_named else names[path[:-1]]
+            name = names.setdefault(path, str(path[0]) if len(path) == 1 else names[path[:-1]])
             if not are_plain(held):
                 edges |= {("<key>", index): key for index, key in enumerate(held)}
             elif kind == "array" and (autograd := arrays.autograd_of(obj)):
@@ -97,6 +98,9 @@ class WholeState:
             is_small = len(path) < NAMED_DEPTH and len(edges) <= MOST_NAMED_ENTRIES and are_plain(held)
             if is_named and is_small and kind in ("mapping", "attributes"):
                 with_named_entries.add(path)
+                for at, step in enumerate(edges):  # Notices show these names, and a key may be a secret.
+                    is_shown = kind == "attributes" or is_a_name(step)
+                    names[*path, step] = f"{name}.{step if is_shown else f'<key {at}>'}"
             elif id(obj) in passed_over:
                 continue
             elif is_named and kind == "value" and self._is_from_set_up(slot, roots, obj):
