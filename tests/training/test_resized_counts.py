@@ -33,7 +33,6 @@ OWN = {
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("stop", [7, 9])
 @pytest.mark.parametrize("what", OWN)
 def test_a_count_that_was_equal_on_all_ranks_is_refused(what, stop):

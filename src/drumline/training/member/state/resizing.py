@@ -1,7 +1,9 @@
 """The rule for another number of workers: every rank gets old rank 0's state, and seeds of its own."""
 
+import math
 import random
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -10,7 +12,7 @@ from drumline.errors import ResumeError
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.carried import random_states
+from drumline.training.member.carried import arrays, random_states
 from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
@@ -23,6 +25,7 @@ from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
 
 POLARS = "polars.random"
+MOST_COUNTS = 64
 
 
 class Resizer:
@@ -38,6 +41,9 @@ class Resizer:
         assert launch.resumption
         self._resumption, self._group, self._tracker, self._tell = launch.resumption, group, tracker, tell
         self._apart: set[str] = set()  # What the loop has made different on the two old ranks.
+        self._moved: set[str] = set()  # What it has changed on old rank 0.
+        self._rows: set[int] = set()  # Old rank 0's, since the start of the run and of the epoch.
+        self._was_one = False  # Whether there was one old rank.
         self._changed = launch.spec.changed
         self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
 
@@ -47,17 +53,23 @@ class Resizer:
         made = self._seeds()
         own = _differing(made, group.broadcast(made))
         renewed: set[str] = set()
+        fresh = marks_of(self._leaves())
         if other := self._resumption.other:
-            fresh = marks_of(self._leaves())
             restore(other if is_last or not other.epoch_start else other.epoch_start.state)
             others = marks_of(self._leaves())
         restore(state)
+        saved = marks_of(self._leaves())
+        left_alone = self._tracker.marks_in(state) if is_last and state.epoch_start else ()
+        self._moved |= {
+            name for name, mark in saved.items() if mark != fresh.get(name) and mark not in left_alone
+        }
+        self._rows |= {self._tracker.rows, *(self._tracker.rows - each for each in self._rows)}
         if other:
-            apart = _differing(others, saved := marks_of(self._leaves()))
+            apart = _differing(others, saved)
             own |= apart
             if is_last and state.epoch_start:  # What the epoch made above its batch loop is made anew.
-                first, of_other = self._tracker.marks_in(state), self._tracker.marks_in(other)
-                kept = {name for name in apart if saved[name] in first and others[name] in of_other}
+                of_other = self._tracker.marks_in(other)
+                kept = {name for name in apart if saved[name] in left_alone and others[name] in of_other}
                 apart -= kept - self._apart
                 renewed = kept & _differing(fresh, saved)
             self._apart = apart
@@ -69,11 +81,37 @@ class Resizer:
         apart, renewed = (
             set().union(*each) for each in zip(*group.all_gather((self._apart, renewed)), strict=True)
         )
-        if is_last and (copied := apart - renewed - seeds.keys()):
-            self._check_named(copied, leaves)
-            self._tell(
-                f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
-            )
+        if is_last:
+            self._was_one, position = group.broadcast(not other), self._resumption.position
+            self._rows |= {state.rows or 0, position.step * (position.batch_size or 0)}  # 0.6.0 kept no count.
+            self._check_named(apart - renewed - seeds.keys(), leaves)
+            equal = {name: leaves[name] for name in (self._moved - apart - seeds.keys()) & leaves.keys()}
+            counts = {name: _whole_numbers_in(leaf.value) for name, leaf in equal.items()}
+            self._tracker.after_resize = partial(self._check_step, marks_of(equal), counts)
+
+    def _check_step(self, before: Marks, counts: dict[str, dict[int, int]], rows: int) -> None:
+        """A step shows which of the values that were equal on the old ranks are each rank's own.
+
+        Those count its rows or, if there was one rank, now part. A collective call.
+        """
+        self._tracker.after_resize, group, leaves = None, self._group, self._leaves()
+        own: set[str] = set()
+        if self._was_one:
+            after = marks_of({name: leaves[name] for name in before.keys() & leaves.keys()})
+            first_before, first_after = group.broadcast((before, after))
+            own = _differing(after, first_after) - _differing(before, first_before)
+        for name in counts.keys() & leaves.keys():
+            for at, now in _whole_numbers_in(leaves[name].value).items():
+                if self._counts_rows(counts[name].get(at, 0), now, rows):
+                    own.add(name)
+        self._check_named(set().union(*group.all_gather(own)), leaves)
+
+    def _counts_rows(self, saved: int, now: int, rows: int) -> bool:
+        """For each of this rank's rows, a count of all ranks' grows by another amount at the new size."""
+        per_row = {saved // each for each in self._rows if saved and each and not saved % each}
+        if now == saved:  # It may grow only at an epoch's end.
+            return 1 in per_row and saved > self._resumption.position.step and not self._was_one
+        return rows > 1 and any(now - saved == each * rows for each in per_row)
 
     def _check_named(self, copied: set[str], leaves: dict[str, Leaf]) -> None:
         """What a trainer logs needs no naming. Nor do batch norm's averages, which DDP takes from rank 0."""
@@ -93,6 +131,10 @@ class Resizer:
                 f"changed={[*self._changed, *names]} to train. Or keep the number of workers, with "
                 "min_workers if there are fewer slots. The checkpoint is kept"
             )
+        if copied:
+            self._tell(
+                f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
+            )
 
     def _seeds(self) -> Marks:
         leaves = self._leaves().items()
@@ -107,6 +149,14 @@ def _shown(name: str) -> str:
     """Of the variable that holds it."""
     first, *rest = written_name(name).split(".")[:2]
     return ".".join([first, *filter(is_a_name, rest)])
+
+
+def _whole_numbers_in(value: Any) -> dict[int, int]:
+    """Of a number or a small array, by their places."""
+    numbers = [value.item() if isinstance(value, np.generic) else value]
+    if kind_of(value) == "array" and arrays.is_dense(value) and math.prod(value.shape) <= MOST_COUNTS:
+        numbers = arrays.data_of(value).reshape(-1).tolist()
+    return {at: int(each) for at, each in enumerate(numbers) if type(each) in (int, float) and each % 1 == 0}
 
 
 def _differing(one: Marks, other: Marks) -> set[str]:

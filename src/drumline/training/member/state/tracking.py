@@ -59,6 +59,8 @@ class Tracker:
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
+        self.after_resize: Callable[[int], None] | None = None  # Due after the first step, with its rows.
+        self.rows = 0  # That this rank has finished, over all epochs.
         self.restore_tables: Callable[[Moment], None] = lambda _: None
         self.tables: Mapping[str, Any] = {}
         if saved and (origin := saved.origin):
@@ -312,6 +314,7 @@ class Tracker:
             restore_generators(states := self._process_state_in(saved))
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
+            self.rows = states.get("rows", 0)
             self.files.restore(states.get("files", {}))
             self.files.restore_times(states)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
@@ -406,6 +409,7 @@ class Tracker:
                 name for name, obj in (self.objects | moved).items() if obj is not self._holders[name].first
             ]
             carried, self.unsaved = capture.pack(rebound, blobs), capture.unsaved
+        generators["rows"] = self.rows
         generators["gradient weights"] = self.gradient_weights.state()
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
         state = RankState(
