@@ -269,7 +269,8 @@ def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
 @pytest.mark.parametrize("resumes", [False, True])
 def test_nor_is_one_that_differs_only_when_another_value_needs_a_second_start(resumes):
     def fit(gang, epochs):
-        unwritten, noise = np.empty(5_000_000), np.random.default_rng().random(10_000)
+        unwritten = np.empty(5_000_000)
+        noise = dict.fromkeys(np.random.default_rng().permutation(2**15).tolist())
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
                 gang.report(size=len(unwritten) + len(noise))

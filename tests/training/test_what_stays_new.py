@@ -113,7 +113,6 @@ def test_a_threads_id_and_the_programs_own_clock_reading_are_no_edits():
     assert resumed("reading", lambda at: (at, threading.get_ident()), first, second)[0] == second
 
 
-@pytest.mark.xfail(strict=True)
 def test_only_what_was_made_from_a_copy_of_the_generation_stays_new(tmp_path):
     def fit(gang):
         generation, names = gang.generation, {}
@@ -130,7 +129,6 @@ def test_only_what_was_made_from_a_copy_of_the_generation_stays_new(tmp_path):
     assert train(fit, "version", 1).values == [(0, "v0", 1, "try-1.txt")]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("form", [np.asarray, np.ndarray.tolist, np.ndarray.tobytes])
 def test_a_large_constant_that_differs_at_every_start_stops_a_restart(form):
     with pytest.raises(dl.ResumeError, match=r"another fit\.made.*track it"):

@@ -47,6 +47,12 @@ def copy_of(array: Any) -> Any:
     return array.copy(order="K") if isinstance(array, np.ndarray) else array.detach().clone()
 
 
+def bytes_of(array: Any) -> bytes:
+    if not isinstance(array, np.ndarray):
+        array = array.detach().contiguous().view(-1).view(sys.modules["torch"].uint8).numpy(force=True)
+    return bytes(array.tobytes())
+
+
 def digest_of(array: Any) -> Hashable:
     return digests_by_value(data_of(array))
 

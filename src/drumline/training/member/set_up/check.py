@@ -28,6 +28,7 @@ from drumline.training.member.set_up import (
 )
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
+from drumline.training.member.set_up.holders import filled_from
 from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
@@ -37,7 +38,7 @@ from drumline.training.messages import Launch, SetUpDiffers
 from drumline.training.old import set_up_record as old_record
 from drumline.training.repeats import some_of
 
-_M_PERTURB = -6
+_M_PERTURB, _UNWRITTEN = -6, b"\xa5" * 16
 _SCHEDULE = "schedule"
 
 
@@ -45,8 +46,8 @@ class SetUpCheck:
     """Owns the record of what set-up made. Make it before the training function runs.
 
     A difference that is not known to be an edit is looked at in one more start, before the run is refused for
-    it. What differs there again is no edit. Then the first value comes back or, if it was not kept, the new
-    one stays.
+    it. What differs there again is no edit. Then the first value comes back or, if it was not kept, the run
+    stops, unless the new one shows no other data.
     """
 
     def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, tracker: Tracker) -> None:
@@ -78,6 +79,7 @@ class SetUpCheck:
         self._settings: dict[str, Any] = {}
         self.knows_restart = False  # Whether set-up has read `gang.step` or `gang.generation`.
         self._told: dict[str, int] = {}  # Those of them that may be in its variables.
+        self._reads: dict[Hashable, set[str]] = {}  # The names that may hold them, by where they were read.
         self._batch_size = resumption.position.batch_size if resumption else None
         self._rows_in_step = self._first.get("workers", 0) * (self._batch_size or 0)
         self._sizes: dict[str, tuple[str, str]] = {}  # As `Edits` has them.
@@ -86,11 +88,15 @@ class SetUpCheck:
         # An earlier release kept no record, so it is not known what a resume has edited.
         self.is_unchecked = bool(self._saved and not self._first)
         if self._earlier_look is not None:  # So that memory which nothing has written differs again.
-            ctypes.CDLL(None).mallopt(_M_PERTURB, 0x5A)
+            ctypes.CDLL(None).mallopt(_M_PERTURB, _UNWRITTEN[0] ^ 0xFF)
 
     def tell(self, name: str, value: int, reader: FrameType) -> None:
         self.knows_restart = True
-        if name not in self._told and own_values.is_assigning(reader):
+        if (
+            place := (reader.f_code, reader.f_lasti, reader.f_back and reader.f_back.f_lasti)
+        ) not in self._reads:
+            self._reads[place] = filled_from(reader, self._tracker.carrier.top)
+        if self._reads[place]:
             self._told[name] = value
 
     @property
@@ -242,7 +248,8 @@ class SetUpCheck:
                 self._look.setdefault(pair.name, self._summary(pair))
         # After a resize, no repeated step would show that a new value matters.
         may_stay = self._differs_only_now if self._is_resized else self._differs_again
-        self._unsteady |= {sealed_record.digest(pair.name) for pair in self._lost if may_stay(pair.name)}
+        unsteady = (p for p in self._lost if may_stay(p.name) and not _has_other_data(p, first, self._now))
+        self._unsteady |= {sealed_record.digest(pair.name) for pair in unsteady}
 
     def _first_record(self, code: LoopCode, process: own_values.Process) -> Record:
         if "private" not in self._first:
@@ -279,7 +286,8 @@ class SetUpCheck:
         is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
         is_no_edit |= is_same_program and self.knows_restart
         is_gone = first.nodes[pair.first].summary.startswith(old_record.HIDDEN) and not self._is_resumed
-        is_own = self._is_own(pair.path[-1], values, process)
+        is_filled = any(names.intersection(pair.name.split(".")) for names in self._reads.values())
+        is_own = self._is_own(pair.path[-1], values, process if is_filled else process._replace(told={}))
         if stays := is_own or is_gone or (is_no_edit and own_values.names_own_file(*values, process)):
             self._stayed_new.add(pair.label)
         return stays
@@ -441,6 +449,18 @@ class SetUpCheck:
         if self._earlier_look is None:
             looks = self._group.all_gather(self._look, "epochs")
             self._link.halt(None if self._group.rank else SetUpDiffers(self._link.sender, names, looks))
+
+
+def _has_other_data(pair: Pair, first: Record, now: Record) -> bool:
+    """Call in the second look. Unwritten memory has none, and what a library's object holds is not known."""
+    if pair.first is None or pair.now is None:
+        return False
+    node, obj = now.nodes[pair.now], now.objects[pair.now]
+    if node.kind == "array":
+        return not (arrays.is_dense(obj) and _UNWRITTEN in arrays.bytes_of(obj))
+    if isinstance(node.kept, str):
+        return bool(node.kept != first.nodes[pair.first].kept)
+    return node.kind == "value" or record.is_plain_container(obj)
 
 
 def _has_its_form(pair: Pair, first: Record, now: Record) -> bool:

@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import dis
 import math
 import os
 import re
@@ -10,7 +9,6 @@ import socket
 import time
 from collections.abc import Iterable
 from pathlib import PurePath
-from types import FrameType
 from typing import Any, NamedTuple
 
 from drumline.training.member.carried.mappings import is_address
@@ -36,22 +34,6 @@ class Process(NamedTuple):
         """A resume gets a new function from the program, which may have read the time of day itself."""
         began = self.program_began or self.began[0] - 86_400
         return self._replace(began=(min(began, self.began[0]), self.began[1]))
-
-
-def is_assigning(frame: FrameType) -> bool:
-    """Say whether the frame's statement keeps a result, which a `print` or a test does not."""
-    depth, first = 0, frame.f_lasti + 1  # How many values lie above the result, and the next offset.
-    for each in dis.get_instructions(frame.f_code):
-        if each.offset < first:
-            continue
-        if each.opname.startswith(("STORE_", "RETURN_")):
-            break
-        if each.opname.startswith("POP_") and not depth:
-            return False
-        if each.opname == "JUMP_FORWARD":
-            first = each.argval
-        depth = max(0, depth + dis.stack_effect(each.opcode, each.arg, jump=False))
-    return True
 
 
 def clocks() -> Clocks:

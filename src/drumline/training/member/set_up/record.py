@@ -14,7 +14,7 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
@@ -43,7 +43,9 @@ class Node(NamedTuple):
     summary: str  # Equal for equal objects, apart from their edges.
     edges: dict[Hashable, int]
     held: int  # How many of the first edges are its contents.
-    kept: Any  # A plain value in a list, or a pickle. For a large array, its type and shape.
+    # A plain value in a list, or a pickle. For a large array, its type and shape. For a large dict, a digest
+    # that ignores its order.
+    kept: Any
 
 
 @dataclass
@@ -204,8 +206,10 @@ class _Recorder:
             edges |= _by_place(obj, held, edges)
         elif kind in ("whole", "fixed") or cls is FunctionType:
             summary = _digest(summary_of(obj))
-            if kind == "whole" and (_is_plain(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
+            if kind == "whole" and (is_plain_container(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
                 kept = self._pickled(obj)
+                if not kept and type(obj) is dict:
+                    kept = hex(sum(map(xxh3_64_intdigest, map(str.encode, map(ascii, obj.items())))))
             if kind == "whole" and (attributes := instances.attributes_of(obj)):
                 rest = dict(edges)
                 edges.clear()
@@ -271,9 +275,9 @@ def _per_process(obj: Any) -> Collection[str]:
     return names
 
 
-def _is_plain(flat: Any) -> bool:
+def is_plain_container(obj: Any) -> bool:
     """Else a copy would have other objects in it."""
-    return are_plain(flat) and (not isinstance(flat, dict) or are_plain(flat.values()))
+    return is_flat(obj) and are_plain(obj) and (not isinstance(obj, dict) or are_plain(obj.values()))
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:
