@@ -23,7 +23,6 @@ LOOKS = {
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("look", LOOKS)
 def test_no_rank_sees_a_lost_steps_marker_until_it_is_made_again(tmp_path, look):
     def fit(gang):
@@ -88,7 +87,6 @@ def inserting(path, name, reads):
     return fit
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_database_that_lost_steps_changed_is_not_read(tmp_path):
     with pytest.raises(dl.GangFailedError, match=r"reads back .*steps\.db"):
         train(inserting(tmp_path / "steps.db", "read", True), "read", 1)

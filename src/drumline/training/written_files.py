@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from drumline import linux
 
-MOST_NOTES = 4096
+MOST_NOTES = 4096  # Of steps that are saved.
 _ENDING_S = 1  # Members outlive their run by a moment.
 Span = tuple[int, int]  # In nanoseconds since 1970.
 Place = tuple[int, ...]  # An epoch, a part of its code, and a step.
@@ -66,10 +66,15 @@ _lock = threading.Lock()
 
 def add_note(run: str, note: Note) -> None:
     with _lock:
-        (notes := _runs[run].notes).append(note)
-        del notes[:-MOST_NOTES]
+        _runs[run].notes.append(note)
         if note.is_log:
             _runs[run].logs.setdefault(note.name, monotonic())
+
+
+def on_saved(run: str, step: int) -> None:
+    with _lock:
+        notes = _runs[run].notes
+        notes[:-MOST_NOTES] = [note for note in notes[:-MOST_NOTES] if note.step >= step]
 
 
 def begin(run: str, lives: Iterable[tuple[float, float | None]]) -> None:
