@@ -69,10 +69,7 @@ class Trail:
             spans[:-_MOST_SPANS] = [(oldest[0][0], max(end for _, end in oldest))]
 
     def is_of_lost_steps(self, opening: Opening) -> bool:
-        return bool(opening.size) and self.was_lost_at(opening.changed_ns)
-
-    def was_lost_at(self, time_ns: int) -> bool:
-        return any(start <= time_ns < end for start, end in self.spans)
+        return bool(opening.size) and any(start <= opening.changed_ns < end for start, end in self.spans)
 
     def follow(self, lost_from_ns: int | None) -> None:
         if self._watcher and self._fd < 0:

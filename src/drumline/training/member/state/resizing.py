@@ -83,7 +83,10 @@ class Resizer:
         )
         if is_last:
             self._was_one, position = group.broadcast(not other), self._resumption.position
-            self._rows |= {state.rows or 0, position.step * (position.batch_size or 0)}  # 0.6.0 kept no count.
+            self._rows |= {
+                state.rows or 0,
+                position.step * (position.batch_size or 0),
+            }  # 0.6.0 kept no count.
             self._check_named(apart - renewed - seeds.keys(), leaves)
             equal = {name: leaves[name] for name in (self._moved - apart - seeds.keys()) & leaves.keys()}
             counts = {name: _whole_numbers_in(leaf.value) for name, leaf in equal.items()}
