@@ -57,7 +57,7 @@ class Onlooker:
         if not self._runs:
             return
         try:
-            saved = dl.load_checkpoint(self._name)
+            saved = dl.load_checkpoint(self._name, running=True)
         except dl.ResumeError:
             return self._recorder.add(Loaded(asked_at, None, {}))
         self._recorder.add(Loaded(asked_at, state_of(saved.step, **saved.state), self._on_disk(saved.step)))

@@ -177,7 +177,7 @@ class Workload:
     def load_checkpoint(self, run, last=False):
         question = {"run": run, "asked": time.time(), "last": last}
         try:
-            saved = dl.load_checkpoint(run)
+            saved = dl.load_checkpoint(run, running=True)
         except dl.Error as error:
             note(self.record, "unloaded", **question, error=type(error).__name__, message=str(error))
         else:

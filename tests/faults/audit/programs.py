@@ -141,7 +141,7 @@ def train(name, workers, steps, replicas, resume=""):
 
 
 def load(name):
-    saved = dl.load_checkpoint(name)
+    saved = dl.load_checkpoint(name, running=True)
     note("loaded", step=saved.step, model=saved.state["model"].tolist(), **saved.state["history"])
 
 

@@ -86,7 +86,7 @@ class Resizer:
             self._rows |= {
                 state.rows or 0,
                 position.step * (position.batch_size or 0),
-            }  # 0.6.0 kept no count.
+            }  # For 0.6.0's runs.
             self._check_named(apart - renewed - seeds.keys(), leaves)
             equal = {name: leaves[name] for name in (self._moved - apart - seeds.keys()) & leaves.keys()}
             counts = {name: _whole_numbers_in(leaf.value) for name, leaf in equal.items()}
