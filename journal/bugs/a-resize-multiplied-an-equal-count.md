@@ -6,10 +6,10 @@
 
 **Cause.** A value counted as shared if the first and the last old rank agreed on it. Equal shares of rows agree, and so does one rank with itself.
 
-**Fix.** The first step at the new size tells them apart, before any checkpoint. A number is a rank's own if it was a whole multiple of that rank's rows, and grows by the same multiple of its rows in that step. A count of all ranks' rows cannot do so, since the size has changed. After one worker, whatever the loop had changed and now differs between ranks is their own. Both are refused until `changed` names them, since only the user knows whether the count is later added up or divided by. Checkpoints have each rank's count of rows for this.
+**Fix.** The first step at the new size tells them apart, before any checkpoint. A number is a rank's own if it was a whole multiple of that rank's rows, and grows by the same multiple of its rows in that step. A count of all ranks' rows cannot do so, since the size has changed. After one worker, a number that the loop had changed and that now differs between ranks is their own. We tried that for arrays too, and it refused two sound tests for scratch space and a gradient. Both are refused until `changed` names them, since only the user knows whether the count is later added up or divided by. Checkpoints have each rank's count of rows for this.
 
 Refusing every number that the loop has changed would be sure. It was not chosen, since it refuses `steps += 1` and the manual's own advice to add up what `all_reduce` returns.
 
-**Still open.** An equal count that is no multiple of the training rows, such as one of validation rows, and one worker's sum that the first step leaves alone. By value, neither differs from a shared number.
+**Still open.** An equal count that is no multiple of the training rows, such as one of validation rows, and one worker's sum that lies in an array or that the first step leaves alone. By value, neither differs from a shared number.
 
 **Test.** `tests/training/test_resized_counts.py`.

@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from typing import Any
 
@@ -43,6 +43,7 @@ class Resizer:
         self._apart: set[str] = set()  # What the loop has made different on the two old ranks.
         self._moved: set[str] = set()  # What it has changed on old rank 0.
         self._rows: set[int] = set()  # Old rank 0's, since the start of the run and of the epoch.
+        self._equal: dict[str, list[float]] = {}  # The changed numbers that were equal on the old ranks.
         self._was_one = False  # Whether there was one old rank.
         self._changed = launch.spec.changed
         self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
@@ -88,28 +89,33 @@ class Resizer:
                 position.step * (position.batch_size or 0),
             }  # For 0.6.0's runs.
             self._check_named(apart - renewed - seeds.keys(), leaves)
-            equal = {name: leaves[name] for name in (self._moved - apart - seeds.keys()) & leaves.keys()}
-            counts = {name: _whole_numbers_in(leaf.value) for name, leaf in equal.items()}
-            self._tracker.after_resize = partial(self._check_step, marks_of(equal), counts)
+            self._equal = self._numbers(self._moved - apart - seeds.keys())
+            self._tracker.after_resize = self._check_step
 
-    def _check_step(self, before: Marks, counts: dict[str, dict[int, int]], rows: int) -> None:
+    def _check_step(self, rows: int | None) -> None:
         """A step shows which of the values that were equal on the old ranks are each rank's own.
 
         Those count its rows or, if there was one rank, now part. A collective call.
         """
-        self._tracker.after_resize, group, leaves = None, self._group, self._leaves()
-        own: set[str] = set()
-        if self._was_one:
-            after = marks_of({name: leaves[name] for name in before.keys() & leaves.keys()})
-            first_before, first_after = group.broadcast((before, after))
-            own = _differing(after, first_after) - _differing(before, first_before)
-        for name in counts.keys() & leaves.keys():
-            for at, now in _whole_numbers_in(leaves[name].value).items():
-                if self._counts_rows(counts[name].get(at, 0), now, rows):
-                    own.add(name)
-        self._check_named(set().union(*group.all_gather(own)), leaves)
+        now, group = self._numbers(self._equal), self._group
+        if rows is None:  # What the code above the batch loop has reset is not rank 0's any more.
+            self._equal = {name: each for name, each in now.items() if each == self._equal[name]}
+            return
+        self._tracker.after_resize = None
+        own = {
+            name for name in now if any(map(partial(self._counts_rows, rows), self._equal[name], now[name]))
+        }
+        if self._was_one:  # An array may be scratch space.
+            scalars = marks_of(
+                {n: leaf for n, leaf in self._leaves().items() if now.get(n) and not np.ndim(leaf.value)}
+            )
+            own |= _differing(scalars, group.broadcast(scalars))
+        self._check_named(set().union(*group.all_gather(own)), self._leaves())
 
-    def _counts_rows(self, saved: int, now: int, rows: int) -> bool:
+    def _numbers(self, names: Collection[str]) -> dict[str, list[float]]:
+        return {name: _numbers_in(leaf.value) for name, leaf in self._leaves().items() if name in names}
+
+    def _counts_rows(self, rows: int, saved: float, now: float) -> bool:
         """For each of this rank's rows, a count of all ranks' grows by another amount at the new size."""
         per_row = {saved // each for each in self._rows if saved and each and not saved % each}
         if now == saved:  # It may grow only at an epoch's end.
@@ -154,12 +160,12 @@ def _shown(name: str) -> str:
     return ".".join([first, *filter(is_a_name, rest)])
 
 
-def _whole_numbers_in(value: Any) -> dict[int, int]:
-    """Of a number or a small array, by their places."""
+def _numbers_in(value: Any) -> list[float]:
+    """Of a number or a small array."""
     numbers = [value.item() if isinstance(value, np.generic) else value]
     if kind_of(value) == "array" and arrays.is_dense(value) and math.prod(value.shape) <= MOST_COUNTS:
         numbers = arrays.data_of(value).reshape(-1).tolist()
-    return {at: int(each) for at, each in enumerate(numbers) if type(each) in (int, float) and each % 1 == 0}
+    return [each for each in numbers if type(each) in (int, float)]
 
 
 def _differing(one: Marks, other: Marks) -> set[str]:

@@ -59,7 +59,8 @@ class Tracker:
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
-        self.after_resize: Callable[[int], None] | None = None  # Due after the first step, with its rows.
+        # Due before the first batch at the new size, and after its step with that one's rows.
+        self.after_resize: Callable[[int | None], None] | None = None
         self.rows = 0  # That this rank has finished, over all epochs.
         self.restore_tables: Callable[[Moment], None] = lambda _: None
         self.tables: Mapping[str, Any] = {}
