@@ -150,9 +150,12 @@ def test_a_worker_does_not_fall_back_on_another_database(shared_cluster, case):
     assert run(shared_cluster, ASK + program, m=DATABASES + module) == [expected]
 
 
-@open_bug("code that opens a connection is trusted, though it reads the node's environment")
-def test_a_worker_does_not_fall_back_for_want_of_an_environment_variable(shared_cluster):
-    module = "import os\n" + GET.format("db = connect(os.environ.get('TRIPS_DB', 'dev'))")
+COMPUTED = pytest.param("'trips_db'.upper()", marks=open_bug("only names that the opener spells out count"))
+
+
+@pytest.mark.parametrize("name", ["'TRIPS_DB'", COMPUTED])
+def test_a_worker_does_not_fall_back_for_want_of_an_environment_variable(shared_cluster, name):
+    module = "import os\n" + GET.format(f"db = connect(os.environ.get({name}, 'dev'))")
     program = """
     m.os.environ["TRIPS_DB"] = "prod"
     read = lambda: m.name_of(m.get())
@@ -161,7 +164,16 @@ def test_a_worker_does_not_fall_back_for_want_of_an_environment_variable(shared_
     assert run(shared_cluster, ASK + program, m=DATABASES + module) in (["prod prod"], ["prod refused m.db"])
 
 
-@open_bug("an executor sends only the text of an error")
+def test_a_worker_opens_its_own_from_an_equal_environment(shared_cluster):
+    module = "import os\n" + GET.format("db = connect(os.environ.get('TRIPS_DB', 'dev')); os.getenv('LOUD')")
+    program = """
+    m.os.environ["LOUD"] = "1"
+    read = lambda: m.name_of(m.get())
+    print(read(), ask(read))
+    """
+    assert run(shared_cluster, ASK + program, m=DATABASES + module) == ["dev dev"]
+
+
 def test_a_querys_error_is_of_the_class_that_was_raised(shared_cluster):
     program = """
     import drumline as dl
@@ -216,7 +228,26 @@ def test_an_opener_that_never_ran_refuses_nothing(shared_cluster):
     assert run(shared_cluster, ASK + program, m=BY_NAME + again) == ["a"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="what a task has loaded into None stays in its worker")
 def test_a_later_task_does_not_get_an_earlier_ones_connection(make_cluster):
     program = "    get = dl.remote(m.get)\n    print(*dl.get([get.remote(name) for name in 'ab']))"
     assert run(make_cluster(nodes=1, slots=1), ASK + program, m=BY_NAME) == ["a b"]
+
+
+def test_nor_one_inside_another_object(make_cluster):
+    module = "import queue\ndef get(name):\n    global db\n    if db is None:\n"
+    module += "        db = queue.Queue()\n        db.put(connect(name))\n    return name_of(db.queue[0])"
+    program = "    get = dl.remote(m.get)\n    print(*dl.get([get.remote(name) for name in 'ab']))"
+    assert run(make_cluster(nodes=1, slots=1), ASK + program, m=DATABASES + module) == ["a b"]
+
+
+def test_a_writes_error_keeps_a_class_that_drumline_also_handles(shared_cluster, tmp_path):
+    program = f"""
+    import drumline as dl
+    for kind in FileNotFoundError, TimeoutError, ConnectionResetError:
+        def fail(_): raise kind("own")
+        try:
+            dl.range(1).map_batches(fail, schema={{"a": pl.Int64}}).write_parquet("{tmp_path}/out")
+        except dl.TaskError as error:
+            print(isinstance(error, kind))
+    """
+    assert run(shared_cluster, program) == ["True"] * 3

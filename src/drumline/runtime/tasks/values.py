@@ -116,8 +116,10 @@ def failure_of(error: BaseException, where: str, is_own_actor: bool) -> Failure:
     Its own actors have worded theirs for the user already, and their callers go by the exact class.
     """
     if isinstance(error, Error) and is_own_actor:
-        # None of them catches this class, by which a program knows a variable that cannot travel.
-        cause = pickle_cause(met) if type(met := error.__context__) is PicklingError else None
+        # Their callers would take any other of Drumline's classes for the actor's own trouble.
+        met = error.__context__
+        is_users = isinstance(error, TaskError) and not isinstance(met, Error)
+        cause = pickle_cause(met) if met is not None and (is_users or type(met) is PicklingError) else None
         return Failure(type(error).__name__, sendable(str(error)), cause)
     if isinstance(error, Error) and not isinstance(error, TaskError) and not passed_through_user_code(error):
         return Failure.public(error, f"in {where}: ")

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from typing import Any
 
+from drumline.runtime.variables.addresses import with_environment
 from drumline.runtime.variables.copies import INLINE_BYTES, Copy, Entry, Sheet
 from drumline.runtime.variables.own import SCALARS
 from drumline.runtime.variables.pickling import Pickle, Variable, digest_of, pickle_of
@@ -67,10 +68,10 @@ class _Module:
         for path, item in self.items.items():
             if opened := {id(each): each for _, each in item.opened}:
                 known, mark = earlier.get(path, ({}, ""))
-                self._connections[path] = (
-                    opened,
-                    mark if known.keys() == opened.keys() else secrets.token_hex(8),
-                )
+                if known.keys() != opened.keys():
+                    names = path[-1].strip("<>"), *(step for hole, _ in item.opened for step in hole.steps)
+                    mark = with_environment(secrets.token_hex(8), self.name, names)
+                self._connections[path] = opened, mark
 
     def drop(self, stale: list[Watched]) -> None:
         if paths := [path for path, item in self.items.items() if item in stale]:

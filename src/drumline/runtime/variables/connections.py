@@ -3,10 +3,11 @@
 import contextlib
 from typing import Any
 
+from drumline.runtime.variables.addresses import differing
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Sheet
 from drumline.runtime.variables.gaps import own_look, peek
-from drumline.runtime.variables.own import Hole, unopened
+from drumline.runtime.variables.own import Hole, other_environment, unopened
 from drumline.runtime.variables.places import put
 
 _followed: dict[Place, str] = {}  # The caller's mark of the connections in each variable.
@@ -18,7 +19,7 @@ def drop_outdated(name: str, sheet: Sheet) -> None:
             for hole in (each for first, _ in item.opened for each in (first, *first.others)):
                 with own_look:
                     _drop(hole, item.value)
-        _followed[name, path] = mark
+        _followed[name, path], other_environment[name, path] = mark, differing(mark)
 
 
 def _drop(hole: Hole, whole: Any) -> None:

@@ -22,6 +22,8 @@ _SYSTEM = "_thread threading _queue socket ssl _ssl select sqlite3 _asyncio mult
 _GENERATORS = "Random", "SystemRandom", "RandomState", "Generator"
 _unopened: set[str] = set()  # Variables that have None on this worker, and a connection in its caller.
 lacking: set[tuple[str, str]] = set()  # Modules' variables of which some part has not reached this worker.
+# By a connection's variable: the environment variables that its opener reads, and that differ here.
+other_environment: dict[tuple[str, tuple[str, ...]], list[str]] = {}
 
 
 class Why(enum.Enum):
@@ -70,6 +72,11 @@ class Hole(NamedTuple):
                 return Unsent(
                     f"{name} has a connection that the program opens with other arguments than a worker "
                     "would. Keep those in a variable, and open it from that"
+                )
+            if differing := other_environment.get((self.module, self.path)):
+                return Unsent(
+                    f"{name} has a connection that is opened from the environment variable {differing[0]}, "
+                    "which differs on this node. Keep the address in a variable, and open it from that"
                 )
             if not self.is_reopened:
                 return unopened(name)
