@@ -18,6 +18,7 @@ def once(function):
     return call
 def kind(): return mimetypes.guess_type("a.trip")[0]
 """
+WRAPPING = "import functools" + ONCE.replace("    def call", "    @functools.wraps(function)\n    def call")
 PROGRAM = """
     import drumline as dl, m
     m.ask()
@@ -37,18 +38,24 @@ LIBRARYS = {
 }
 RIGHT = {
     "listed": DIRECT + "__per_process__ = ['up']",
+    "run by the import": DIRECT + "ask()",
     "variables": "@once\ndef up(): ROWS.extend('ab')\ndef ask(): return up() or len(ROWS)",
     "messages": "@once\ndef up(): logging.basicConfig(); logging.info('a')\ndef ask(): return up() or 2",
     "files": "@once\ndef up(): pathlib.Path('once').touch()\ndef ask(): return up() or 2",
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flag travels")
+@pytest.mark.parametrize("once", [ONCE, WRAPPING], ids=["plain", "wraps"])
 @pytest.mark.parametrize("case", LIBRARYS)
-def test_a_task_that_would_skip_a_librarys_set_up_is_refused(shared_cluster, case):
-    assert run(shared_cluster, PROGRAM, m=ONCE + LIBRARYS[case]) == ["1", *["refused"] * 3]
+def test_a_task_that_would_skip_a_librarys_set_up_is_refused(shared_cluster, case, once):
+    assert run(shared_cluster, PROGRAM, m=once + LIBRARYS[case]) == ["1", *["refused"] * 3]
 
 
 @pytest.mark.parametrize("case", RIGHT)
 def test_any_other_gets_the_programs_answer(shared_cluster, case):
     assert run(shared_cluster, PROGRAM, m=ONCE + RIGHT[case]) == ["1", *["2"] * 3]
+
+
+def test_the_script_may_hold_the_closure(shared_cluster):
+    program = f"import drumline as dl{ONCE}{DIRECT}ask()\ndl.get(dl.remote(ask).remote())"
+    assert "skip a library's set-up" in shared_cluster.run(program, check=False).stderr

@@ -15,7 +15,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.errors import Error
-from drumline.runtime.variables import connections, library_settings, set_ups, unfilled
+from drumline.runtime.variables import closures_flags, connections, library_settings, set_ups, unfilled
 from drumline.runtime.variables.blanks import Blank, Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
 from drumline.runtime.variables.copies import Copy, Entry, Sheet
@@ -223,6 +223,8 @@ class Follower:
         for key, group in groups.items():
             self._settle_group(key, group, is_in_call)
         capturer.look(Look.QUICK)
+        for name in names:
+            closures_flags.withhold(name)
         unfilled.watch_modules(self._callers(self._left_none))
         unfilled.offer_entries(self._callers(self._unsent))
         set_ups.note_flags(names if is_in_call else None)  # A call may have set others' flags itself.

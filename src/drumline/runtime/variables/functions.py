@@ -14,6 +14,7 @@ from drumline.runtime.serialization import dumps, noting_refs, unpicklable
 from drumline.runtime.variables import unfilled
 from drumline.runtime.variables.blanks import Blanks, blanks_in
 from drumline.runtime.variables.capturing import Place, capturer
+from drumline.runtime.variables.closures_flags import withholding
 from drumline.runtime.variables.first_values import FirstValue
 from drumline.runtime.variables.lent_memory import LentMemory, Loans, NotLentError, by_likeness, modules_value
 from drumline.runtime.variables.parted import Parted, PartedMemory, guarded, passed_on
@@ -53,7 +54,7 @@ class _FunctionPickler(NotingPickler):
                     used[name] = loan
             used |= {PER_PROCESS: own} if own else {}
             if self._is_sent:
-                return *reduced[:-1], with_set_ups(obj, reduced[-1])
+                return *reduced[:-1], withholding(obj, with_set_ups(obj, reduced[-1]))
         return reduced
 
 

@@ -17,12 +17,17 @@ _LOGGING = {"basicConfig", "dictConfig", "fileConfig", "addFilter", "addHandler"
 _ADDS = {"append", "appendleft", "extend", "insert"}
 _FILLS = _ADDS | {"add", "clear", "discard", "pop", "remove", "reverse", "setdefault", "sort", "update"}
 _HARMLESS = {"close", "makedirs", "mkdir", "next", "raise_for_status", "readline", "seek", "sleep"}
+_TRAVELLING = {"seterr", "set_printoptions", "set_default_dtype", "use_deterministic_algorithms"}
 # These calls are known to act outside the process, so they are never repeated.
 _OUTSIDE = re.compile(
     r"(shutil|subprocess)\.\w+|os\.(remove|replace|system)|(.*\.)?"
     r"(rmtree|rmdir|unlink|rename|touch|truncate|urlretrieve|post|dump|(write|save|sink_|send|upload)\w*"
-    r"|to_(csv|json|parquet|sql))"
+    r"|to_(csv|json|parquet|sql)|(put|delete)_objects?|insert_(one|many)|publish)"
 )
+_CHANGES_ROWS = re.compile(
+    r"\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
+)
+_OWN_TABLES = re.compile(r":memory:|\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -68,6 +73,27 @@ def guards_in(source: bytes | str, path: str) -> Guards:
     new = {_key_of(each): each for each in codes if any(HOOK in at.co_names for at in nested_code(each))}
     hooked = {each: new[key] for each in (*plain, *new.values()) if (key := _key_of(each)) in new}
     return Guards(by_line, hooked, _literals(module.tree.body))
+
+
+def flags_in_closure(function: ast.AST) -> Iterator[tuple[str, bool, list[ast.stmt]]]:
+    """Each with the value that says "done", and the code behind it."""
+    if not isinstance(function, _Function):
+        return
+    for _, test, guarded in _branches(_Scope(function, set(), "", "")):
+        tested = _names(list(ast.walk(test.test)), ast.Load)
+        for target, value in _assignments(_walk(guarded)):
+            match target, value:
+                case ast.Name(flag), ast.Constant(bool(done)) if flag in tested:
+                    yield flag, done, guarded
+
+
+def may_set_up(statement: ast.AST) -> bool:
+    """Whether this call may leave state in a library that a result depends on, and that does not travel."""
+    match statement:
+        case ast.Expr(ast.Call((ast.Name(name) | ast.Attribute(attr=name)) as function)):
+            is_known = name in _HARMLESS | _LOGGING | _TRAVELLING or _OUTSIDE.fullmatch(ast.unparse(function))
+            return not (is_known or _is_message(statement))
+    return False
 
 
 def _key_of(code: CodeType) -> tuple[str, int]:
@@ -116,7 +142,7 @@ class _Scope:
 
     def owner_of(self, node: ast.expr) -> str:
         """The global in which this lies, also by way of a local that is assigned to one."""
-        if (root := _root(node)) not in self.locals:
+        if (root := root_of(node)) not in self.locals:
             return self.bound.get(root, root)
         pairs = ((target, getattr(value, "id", "")) for target, value in _assignments(self.nodes))
         return next(
@@ -185,6 +211,8 @@ class _Source:
         is_known = all(
             at in reached and (each is scope or not each.arguments) for at, each in setters
         ) and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
+        texts = [each.value for each in reached if type(each) is ast.Constant and type(each.value) is str]
+        is_known &= not any(map(_CHANGES_ROWS.match, texts)) or any(map(_OWN_TABLES.search, texts))
         has_effect, logs, filled, added_to, called = False, False, set(), set(), set()
         for node, inner in reached.items():
             match node:
@@ -297,7 +325,7 @@ def _is_message(node: ast.AST) -> bool:
     return False
 
 
-def _root(node: ast.expr) -> str:
+def root_of(node: ast.expr) -> str:
     while isinstance(node, ast.Attribute | ast.Subscript):
         node = node.value
     return node.id if isinstance(node, ast.Name) else ""

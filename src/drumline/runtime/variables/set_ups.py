@@ -95,8 +95,8 @@ class _SetUps:
                     self._run(guard, FunctionType(guard.code, self._space, argdefs=given), is_needed)
             elif is_needed:
                 raise Error(
-                    "a worker cannot repeat a set-up that takes arguments or writes files, or whose flag is "
-                    f"also set elsewhere. {self._advice(guard)}"
+                    "a worker cannot repeat a set-up that takes arguments or writes files or rows, or whose "
+                    f"flag is also set elsewhere. {self._advice(guard)}"
                 )
         finally:
             self._running.discard(guard.flag)
