@@ -1,4 +1,4 @@
-"""Known bugs of set-ups behind flags, and of imports above Drumline's."""
+"""Known bugs of set-ups behind flags."""
 
 import pytest
 
@@ -18,8 +18,8 @@ def once(function):
 """
 # A module, and a question that the program answers with 2.
 SKIPPED = {
-    "a library's state": (
-        "up = once(mimetypes.add_type)",
+    "a library's state, from a call whose result is kept": (
+        "up = once(lambda *given: [mimetypes.add_type(*given)])",
         "m.up('2', '.trip') or m.mimetypes.guess_type('a.trip')[0]",
     ),
     "a listed variable that the task changes": (
@@ -41,17 +41,17 @@ def test_a_worker_has_what_a_flag_in_a_closure_stands_for(shared_cluster, case):
 
 
 @open_bug("each worker repeats the whole set-up")
-def test_an_insert_behind_a_flag_happens_once(shared_cluster, tmp_path):
+def test_an_insert_behind_a_flag_happens_once_if_a_variable_has_its_text(shared_cluster, tmp_path):
     module = f"""
 import sqlite3
-is_ready = False
+is_ready, INSERT = False, "insert into runs values (1)"
 def ask(query):
     with sqlite3.connect("{tmp_path}/a.db") as db:
         return db.execute(query).fetchall()
 def count():
     global is_ready
     if not is_ready:
-        ask("insert into runs values (1)")
+        ask(INSERT)
         is_ready = True
     return len(ask("select * from runs"))
 """
@@ -62,17 +62,3 @@ def count():
 def test_a_worker_may_read_its_own_counter(shared_cluster):
     module = "__per_process__, CALLS, VERBOSE = ['CALLS'], 0, False"
     assert answer(shared_cluster, module, "m.CALLS, m.VERBOSE = 2, True", "m.CALLS") == "0\n"
-
-
-@open_bug("what an import above Drumline's has read is not known")
-def test_an_enum_that_was_imported_first_gets_the_programs_environment(shared_cluster):
-    shared_cluster.write(
-        "import enum, os\nclass C(enum.Enum): rate = os.environ.get('rate'.upper(), '1')", "m.py"
-    )
-    program = """
-    import os
-    os.environ["RATE"] = "2"
-    import m, drumline as dl
-    print(dl.get(dl.remote(lambda: m.C.rate.value).remote()))
-    """
-    assert shared_cluster.run(program).stdout == "2\n"

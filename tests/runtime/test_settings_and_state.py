@@ -623,3 +623,34 @@ def test_a_librarys_load_in_a_module_that_only_workers_import_leaves_a_table_alo
     module = "WORDS = []\ndef load(): WORDS or WORDS.extend('ab')\n"
     module += "def count():\n    import reader\n    return reader.count()"
     assert answer(shared_cluster, module, "m.load()", "m.count()") == "2\n"
+
+
+@pytest.mark.parametrize("source", ["os.environ", "dict(os.environ)"])
+def test_an_enum_that_was_imported_first_gets_the_programs_environment(shared_cluster, source):
+    shared_cluster.write(
+        f"import enum, os\nclass C(enum.Enum): rate = {source}.get('rate'.upper(), '1')", "m.py"
+    )
+    program = """
+    import os
+    os.environ["RATE"] = "2"
+    import m, drumline as dl
+    print(dl.get(dl.remote(lambda: m.C.rate.value).remote()))
+    """
+    assert shared_cluster.run(program).stdout == "2\n"
+
+
+def test_an_insert_behind_a_flag_happens_once(shared_cluster, tmp_path):
+    module = f"""
+import sqlite3
+is_ready = False
+def ask(query):
+    with sqlite3.connect("{tmp_path}/a.db") as db:
+        return db.execute(query).fetchall()
+def count():
+    global is_ready
+    if not is_ready:
+        ask("insert into runs values (1)")
+        is_ready = True
+    return len(ask("select * from runs"))
+"""
+    assert answer(shared_cluster, module, "m.ask('create table runs (a)'), ask()", "m.count()") == "1\n"

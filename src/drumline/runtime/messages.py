@@ -33,6 +33,7 @@ class Module(Struct, frozen=True):
     refusal: str | None = None
     environment: dict[bytes, bytes | None] = {}  # Variables that its import must find as the program's did.
     has_set_ups: bool = True  # False spares each worker the search for them.
+    asks_for_environment: bool = False  # For the variables that its import reads, beyond those above.
 
 
 class FindModule(Request[Module | None], id=702):

@@ -35,8 +35,8 @@ from drumline.runtime.ownership import (
     is_installed,
     library_name,
 )
-from drumline.runtime.session_calls import call_patiently
-from drumline.runtime.variables.environment import for_workers, reading
+from drumline.runtime.session_calls import call_in_session, call_patiently
+from drumline.runtime.variables.environment import Asking, for_workers, has_fixed_classes, reading
 from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.guards import guards_in
 from drumline.runtime.variables.recording import record
@@ -104,7 +104,10 @@ class ModuleLibrary(MetaPathFinder):
         if imported := record.modules.get(name):
             read = for_workers(imported.module, module.source, imported.environment)
             guards = guards_in(module.source, module.path or "")
-            module = replace(module, environment=read, has_set_ups=bool(guards.by_line))
+            asks = imported.environment is None and has_fixed_classes(imported.module)
+            module = replace(
+                module, environment=read, asks_for_environment=asks, has_set_ups=bool(guards.by_line)
+            )
         if imported and imported.before is not None:
             return replace(module, before=imported.before, after=imported.after)
         if imported and imported.was_edited(module.source):
@@ -201,8 +204,9 @@ class _ShippedLoader(SourceFileLoader):
         follower.run_import(module, self._source, self._execute, self._module.before, self._module.after)
 
     def _execute(self, module: ModuleType) -> None:
-        given = self._module.environment
-        with reading(module, given) if given else contextlib.nullcontext():
+        given, asks = self._module.environment, self._module.asks_for_environment
+        given = Asking(given, partial(call_in_session, None)) if asks else given
+        with reading(module, given) if given or asks else contextlib.nullcontext():
             super().exec_module(module)
         if self._module.has_set_ups:
             note_import(module, self._source)

@@ -5,11 +5,12 @@ A worker's import of such a module therefore reads the environment variables tha
 
 import abc
 import contextlib
+import copy
 import os
 import re
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import FrameType, ModuleType
 from typing import Any
 
@@ -22,20 +23,56 @@ _lock = threading.Lock()
 _Plain: Any = type(os.environ)
 
 
+class Asking(Readings):
+    """For an import that the program ran before Drumline's, so that what it read is not known."""
+
+    def __init__(self, given: Readings, ask: Callable[..., Any]) -> None:
+        """`ask` calls a function in the program."""
+        super().__init__(given)
+        self._ask = ask
+        self.own: set[bytes] = set()  # Those that the import has set.
+
+    def __missing__(self, key: bytes) -> bytes:
+        if key in self.own or key.startswith(b"DRUMLINE_") or (value := self._ask(_value_of, key)) is None:
+            raise KeyError(key)
+        return bytes(value)
+
+    def names(self) -> list[bytes]:
+        return [each for each in self._ask(_names) if not each.startswith(b"DRUMLINE_")]
+
+
+def _names() -> list[bytes]:
+    return list(os.environb)
+
+
+def _value_of(key: bytes) -> bytes | None:
+    return os.environb.get(key)
+
+
 class _Environ(_Plain):  # type: ignore[misc]
     def __getitem__(self, name: str) -> Any:
         (given, read), key = _present_import(), self.encodekey(name)
-        value = read[key] = given.get(key, os.environb.get(key))
+        try:
+            value = read[key] = given[key]
+        except KeyError:
+            value = read[key] = os.environb.get(key)
         if value is None:
             raise KeyError(name)
         return os.fsdecode(value)
 
     def __setitem__(self, name: str, value: str) -> None:
         super().__setitem__(name, value)
-        _present_import()[0].pop(os.fsencode(name), None)
+        (given := _present_import()[0]).pop(key := os.fsencode(name), None)
+        if isinstance(given, Asking):
+            given.own.add(key)
 
     def __iter__(self) -> Iterator[str]:
-        found = {**os.environb, **_present_import()[0]}
+        given = _present_import()[0]
+        found = {
+            **os.environb,
+            **dict.fromkeys(given.names() if isinstance(given, Asking) else (), b""),
+            **given,
+        }
         return (os.fsdecode(key) for key, value in found.items() if value is not None)
 
 
@@ -52,7 +89,7 @@ def reading(module: ModuleType, given: Readings) -> Iterator[Readings]:
     """The module's top finds these variables. Yield what it reads."""
     read: Readings = {}
     with _lock:
-        _imports[id(vars(module))] = dict(given), read
+        _imports[id(vars(module))] = copy.copy(given), read
         if type(os.environ) is _Plain:
             os.environ.__class__ = _Environ
     try:
@@ -64,12 +101,14 @@ def reading(module: ModuleType, given: Readings) -> Iterator[Readings]:
                 os.environ.__class__ = _Plain
 
 
+def has_fixed_classes(module: ModuleType) -> bool:
+    kinds = (type(each) for each in Places(module).holders.values() if issubclass(type(each), type))
+    return not all(kind in (type, abc.ABCMeta) for kind in kinds)
+
+
 def for_workers(module: ModuleType, source: bytes, read: Readings | None) -> Readings:
     """`read` is None for an import before Drumline's. The variables that its source quotes then count."""
-    if read == {}:
-        return {}
-    kinds = (type(each) for each in Places(module).holders.values() if issubclass(type(each), type))
-    if all(kind in (type, abc.ABCMeta) for kind in kinds):
+    if read == {} or not has_fixed_classes(module):
         return {}
     if read is None:
         quoted = set(re.findall(rb"""["'](\w+)["']""", source))
