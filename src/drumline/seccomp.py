@@ -13,7 +13,7 @@ import signal
 import socket
 import struct
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from errno import EPERM
 from typing import Any, NamedTuple
 
@@ -118,6 +118,7 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (supervisor, 0, 0, 0)))
     listener = _load(code)
     _restart_calls_after_signals()
+    _hold_signals_while_loading()
     return listener
 
 
@@ -293,6 +294,24 @@ def _restart_calls_after_signals() -> None:
     native.signal = set_restarting
     for each in _ROUTINE_SIGNALS:
         signal.siginterrupt(each, False)
+
+
+def _hold_signals_while_loading() -> None:
+    """The loader's opens go past `libc_shim`, and a wrapper of `dlopen` would change where it searches."""
+
+    def undisturbed(load: Callable[..., object], *arguments: object) -> object:
+        # Threads that a library starts keep the mask, so an interrupt, which ends the import anyway, passes.
+        others = signal.valid_signals() - {signal.SIGINT}
+        handled = [each for each in others if callable(signal.getsignal(each))]
+        before = signal.pthread_sigmask(signal.SIG_BLOCK, [])
+        try:
+            signal.pthread_sigmask(signal.SIG_BLOCK, handled)
+            return load(*arguments)
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, before)
+
+    for module, name in (sys.modules["_imp"], "create_dynamic"), (ctypes, "_dlopen"):
+        setattr(module, name, functools.partial(undisturbed, getattr(module, name)))
 
 
 def command(module: str) -> list[str]:

@@ -205,18 +205,26 @@ print(marshal.loads(link.recv(1000)), flush=True)
     assert told.strip() == str((file_watcher.CHILD, "", None) if has_ring else None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the functions that the library wraps try again"
-)
-def test_an_alarm_fails_no_open_inside_libc_or_its_loader(night):
-    program = """import ctypes
+NATIVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python's loads hold signals")
+LOADS = [
+    pytest.param("ctypes.CDLL(path)", id="ctypes"),
+    pytest.param("util.module_from_spec(util.spec_from_file_location('missing', path))", id="import"),
+    pytest.param("_ctypes.dlopen(str(path))", id="native", marks=NATIVE),
+]
+
+
+@pytest.mark.parametrize("load", LOADS)
+def test_an_alarm_fails_no_open_inside_libc_or_its_loader(night, load):
+    program = f"""import _ctypes, ctypes
+from importlib import util
+path = top / "missing.so"
 def fit(gang):
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
-    for _ in range(100_000):
+    for _ in range({100_000 if "_ctypes" in load else 5000}):  # The open bug must show.
         try:
-            ctypes.CDLL(top / "missing.so")
-        except OSError as error:
+            {load}
+        except (OSError, ImportError) as error:
             if is_interrupted := "Interrupted" in str(error):
                 break
     signal.setitimer(signal.ITIMER_REAL, 0)
