@@ -77,6 +77,12 @@ def test_every_layout_and_type(way, kind):
     assert train(way=way, kind=kind).values[0][0] < 1e-5
 
 
+@pytest.mark.parametrize("kind", ["fused", "permuted", "complex"])
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_accumulation_in_every_layout_and_type(way, kind):
+    assert train(way=way, kind=kind, every=2).values[0][0] < 1e-5
+
+
 @pytest.mark.parametrize("every, size", [(2, 4), (3, 4), (5, 4), (4, 1), (5, 1), (2, 2)])
 @pytest.mark.parametrize("way", ["average", "ddp"])
 def test_accumulation_over_uneven_batches(way, every, size):
@@ -112,9 +118,6 @@ def test_a_loop_may_divide_what_it_has_accumulated(divisor):
     assert dl.train(scaled, dl.range(11), workers=2).values[0] == pytest.approx(1, 1e-5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the gang has one count of rows for all modules"
-)
 def test_one_module_accumulates_while_another_is_averaged_in_every_step():
     def two_paces(gang):
         import torch
@@ -160,8 +163,7 @@ def test_a_rank_may_skip_backward_passes(rows):
     assert dl.train(lambda gang: gap_after(gang, skips=True), dl.range(rows), workers=2).values[0] < 1e-5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like one mean over the joined batches"
-)
 def test_the_batches_losses_are_added_up_for_one_pass():
     assert dl.train(lambda gang: gap_after(gang, sums_losses=True), dl.range(21), workers=2).values[0] < 1e-5
+
+

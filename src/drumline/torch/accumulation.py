@@ -1,27 +1,41 @@
 """Gives each accumulated batch its own share, though a rank's gradients are averaged with one weight.
 
-That weight is its first pass's. If the rank has another share of a later batch, the difference is kept aside
-until the gradients turn out to be averaged by rows. DDP averages within the pass, and gets it at once.
+Where a rank has more or fewer rows of a batch than the ranks' mean, what its gradient lacks is kept aside as a
+debt. That is added only if the gradients turn out to be averaged batch by batch.
 """
 
 import math
 from collections.abc import Callable, Iterable
 from functools import partial, wraps
+from types import SimpleNamespace
 from typing import Any
+from weakref import WeakValueDictionary
 
 import torch
 from torch import Tensor
 from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
-from torch.utils.weak import WeakIdKeyDictionary
 
-from drumline.training.member.loop.gradient_weights import GradientWeights
+from drumline.torch.graphs import Graph, timeline
+from drumline.training.member.loop.gradient_weights import GradientWeights, Scales, Weight
 
-# What a gradient lacks, its norm after the last pass, and the number of the accumulation. As a parameter's
-# attribute, it is carried across a restart.
-_DEBT = "_gradient_lacks"
+_DEBT = "_gradient_lacks"  # As a parameter's attribute, it is carried across a restart.
 _hooked: set[int] = set()  # A pass may run within another.
-_at_once: Any = WeakIdKeyDictionary()
+_failed: list[float | None] = []  # `Scales.carried` of the running passes whose debts are unknown.
+_debts: WeakValueDictionary[int, "Debt"] = WeakValueDictionary()  # Also those that a restart has brought back.
+
+
+class Debt(SimpleNamespace):
+    """Checkpoints hold it, by this name."""
+
+    amount: Tensor | None  # None if it is unknown.
+    norm: float  # Of the gradient, after its last pass.
+    carried: float | None  # As in `Scales`.
+
+    def __new__(cls, **_: Any) -> "Debt":
+        debt = super().__new__(cls)
+        _debts[id(debt)] = debt
+        return debt
 
 
 def follow_backward_passes() -> None:
@@ -29,96 +43,113 @@ def follow_backward_passes() -> None:
     backward = torch.autograd.backward
 
     @wraps(backward)
-    def weighed(tensors: Any, *arguments: Any, **options: Any) -> None:
-        weights = GradientWeights.of_this_member
-        if not weights or ((factor := weights.begin_backward()) == 1 and not weights.has_debts):
-            return backward(tensors, *arguments, **options)
-        weights.has_debts = True
-        _scaling(partial(backward, tensors, *arguments, **options), _leaves(tensors), factor, weights.serial)
+    def weighed(tensors: Any, grad_tensors: Any = None, *arguments: Any, **options: Any) -> None:
+        weights, run = GradientWeights.of_this_member, partial(backward, tensors, grad_tensors, *arguments)
+        if not (weights and weights.begin_backward()):
+            return run(**options)
+        if not (timeline.begin_backward(weights) or _debts):
+            return run(**options)
+        _noting_debts(partial(run, **options), Graph(tensors, grad_tensors))
 
     torch.autograd.backward = _disable_dynamo(weighed)
+    GradientWeights.on_batch.append(timeline.begin_batch)
     register_optimizer_step_post_hook(_after_step)
 
 
-def scale_at_once(parameters: Iterable[Tensor]) -> None:
-    _at_once.update((each, None) for each in parameters)
+def has_debts() -> bool:
+    return bool(_debts)
 
 
-def divisor_of(parameters: Iterable[Tensor], serial: int) -> float | None:
-    """By which the loop has divided the gradients since their last pass, if any has a debt."""
-    ratios = (_follow(each, serial) for each in parameters)
-    return next((1 / ratio for ratio in ratios if ratio and math.isfinite(ratio)), None)
+def scales_of(parameters: Iterable[Tensor]) -> Scales:
+    for each in parameters if _debts else ():
+        if (ratio := _follow(each)) and math.isfinite(ratio):
+            return Scales(1 / ratio, vars(each)[_DEBT].carried)
+    return Scales()
 
 
-def settle(parameters: Iterable[Tensor], weights: GradientWeights) -> None:
-    for parameter in parameters:
-        if _follow(parameter, weights.serial) and parameter.grad is not None:
-            amount, *_ = vars(parameter).pop(_DEBT)
-            if weights.is_by_batch:
-                parameter.grad.detach().add_(amount)
+def settle(parameter: Tensor, gradient: Tensor | None, weight: Weight) -> None:
+    if weight.is_by_batch and gradient is not None and _follow(parameter):
+        if (amount := vars(parameter)[_DEBT].amount) is None:
+            raise ValueError(
+                "several batches' losses share one backward pass, and the ranks have unequal rows in one of "
+                "them. To weigh that takes a second pass, which this model does not allow. Call backward "
+                "for each batch"
+            )
+        gradient.detach().add_(amount)
+    vars(parameter).pop(_DEBT, None)
 
 
-def _scaling(backward: Callable[[], None], leaves: list[Tensor], factor: float, serial: int) -> None:
-    own = {id(each): each for each in leaves if id(each) not in _hooked}
+def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
+    own = {id(each): each for each in graph.leaves if id(each) not in _hooked and each.requires_grad}
     for parameter in own.values():
-        _follow(parameter, serial)
-    hooks = [each.register_hook(partial(_scale, each, factor, serial)) for each in own.values()]  # type: ignore[no-untyped-call]
+        _follow(parameter)
+    carried, amounts = graph.owed_by_earlier_losses(list(own.values()))
+    outer = _failed[:]
+    _failed.extend([carried] if amounts is None else [])
+    for parameter, amount in amounts or ():
+        _owe(parameter, amount, carried)
+    for parameter in own.values() if _failed else ():
+        _owe(parameter, None, _failed[0])
+    hooks = [each.register_hook(partial(_on_gradient, each, timeline.factor)) for each in own.values()]  # type: ignore[no-untyped-call]
     _hooked.update(own)
     try:
         backward()
     finally:
         _hooked.difference_update(own)
+        _failed[:] = outer
         for hook in hooks:
             hook.remove()
     for parameter in own.values():
         if debt := vars(parameter).get(_DEBT):
-            vars(parameter)[_DEBT] = debt[0], _norm(parameter.grad), serial
+            debt.norm = _norm(parameter.grad)
 
 
-def _scale(parameter: Tensor, factor: float, serial: int, gradient: Tensor | None) -> Tensor | None:
+def _on_gradient(parameter: Tensor, factor: float, gradient: Tensor | None) -> Tensor | None:
     if gradient is None or factor == 1:
         return None
-    if not factor:  # An empty batch may give NaN.
-        return torch.zeros_like(gradient) if parameter in _at_once else None
-    if parameter in _at_once:
-        return gradient * factor
-    amount, debt = gradient.detach() * (factor - 1), vars(parameter).get(_DEBT)
-    vars(parameter)[_DEBT] = (debt[0] + amount if debt else amount), 0.0, serial
-    return None
+    if not factor and gradient.layout == torch.strided:  # An empty batch may give NaN.
+        gradient = gradient.nan_to_num(0, 0, 0)
+    _owe(parameter, gradient.detach() * (factor - 1), None)
+    return None if factor else gradient
 
 
-def _follow(parameter: Tensor, serial: int) -> float:
+def _owe(parameter: Tensor, amount: Tensor | None, carried: float | None) -> None:
+    if debt := vars(parameter).get(_DEBT):
+        amount = None if amount is None or debt.amount is None else _sum(debt.amount, amount)
+        carried = debt.carried if carried is None else carried
+    vars(parameter)[_DEBT] = Debt(amount=amount, norm=0.0, carried=carried)
+
+
+def _sum(one: Tensor, other: Tensor) -> Tensor:
+    return one + other if one.layout == torch.strided else other + one  # A dense one must come first.
+
+
+def _follow(parameter: Tensor) -> float:
     """Scale its debt as the loop has scaled its gradient, and return that ratio. With 0, it has no debt."""
+    if id(parameter) in _hooked:  # DDP averages within the pass.
+        return _DEBT in vars(parameter)
     if not (debt := vars(parameter).pop(_DEBT, None)):
         return 0
-    amount, norm, its_serial = debt
-    ratio: float = _norm(parameter.grad) / norm if norm and its_serial == serial else 0
+    if isinstance(debt, tuple):  # As the first checkpoints of format 6 have it.
+        debt = Debt(amount=debt[0], norm=debt[1], carried=None)
+    ratio: float = (norm := _norm(parameter.grad)) / debt.norm if debt.norm else 0
     if ratio:
-        vars(parameter)[_DEBT] = debt if ratio == 1 else (amount * ratio, _norm(parameter.grad), serial)
+        amount = debt.amount if ratio == 1 or debt.amount is None else debt.amount * ratio
+        vars(parameter)[_DEBT] = Debt(amount=amount, norm=norm, carried=debt.carried)
     return ratio
 
 
 def _norm(gradient: Tensor | None) -> float:
     if gradient is None:
         return 0
-    values = gradient.detach().coalesce().values() if gradient.is_sparse else gradient.detach()
+    values = gradient.detach()
+    if values.layout != torch.strided:
+        values = values.to_sparse_coo().coalesce().values()  # type: ignore[no-untyped-call]
     return values.abs().sum(dtype=torch.float64).item()
-
-
-def _leaves(tensors: Any) -> list[Tensor]:
-    roots = [tensors] if isinstance(tensors, Tensor | torch.autograd.graph.GradientEdge) else tensors
-    pending = [each.grad_fn if isinstance(each, Tensor) else each.node for each in roots]
-    nodes: dict[Any, None] = {}
-    while pending:
-        if (node := pending.pop()) is not None and node not in nodes:
-            nodes[node] = None
-            pending += (each for each, _ in node.next_functions)
-    return [node.variable for node in nodes if node.name() == "torch::autograd::AccumulateGrad"]
 
 
 def _after_step(optimiser: Optimizer, *_: object) -> None:
     """A step on gradients that were not averaged by rows ends an accumulation too."""
-    if (weights := GradientWeights.of_this_member) and weights.first and (weights.has_debts or _at_once):
-        for parameter in (each for group in optimiser.param_groups for each in group["params"]):
-            if vars(parameter).pop(_DEBT, None) or parameter in _at_once:
-                weights.end_accumulation()
+    for group in optimiser.param_groups if _debts else ():
+        for parameter in group["params"]:
+            vars(parameter).pop(_DEBT, None)

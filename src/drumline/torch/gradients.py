@@ -3,25 +3,29 @@
 from collections.abc import Sequence
 from functools import partial
 from typing import cast
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
+from torch._prims_common import is_non_overlapping_and_dense_or_false
 
-from drumline.torch.accumulation import divisor_of, settle
-from drumline.torch.flat import is_wide
+from drumline.torch.accumulation import has_debts, scales_of, settle
+from drumline.torch.flat import flat_size, is_wide
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.table_gradients import tables_among
 from drumline.training.checkpoints.packing import pack
 from drumline.training.member.determinism.torch_seeds import end_set_up
 from drumline.training.member.handle import Gang
-from drumline.training.member.loop.gradient_weights import EQUAL, Weight
+from drumline.training.member.loop.gradient_weights import EQUAL, Scales, Weight, weigh_slower
 
 _compared: WeakSet[torch.nn.Module] = WeakSet()
 _held: list[tuple[torch.Tensor, torch.futures.Future[torch.Tensor]]] = []  # Buckets of this backward pass.
 # The ids of static graphs' parameters. In the first step, such a reducer waits before any last bucket comes.
 never_held: set[int] = set()
+wrappers: WeakValueDictionary[int, torch.nn.Module] = WeakValueDictionary()  # By their parameters' ids.
+_WINDOW = "_averaged_in"  # As a module's attribute, it is carried across a restart.
+_slower: dict[int, Weight] = {}  # By wrappers' ids: a weight of their own, for their later buckets.
 
 
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
@@ -32,16 +36,16 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     or `None`, and outside a batch, ranks count equally if no batch has passed. A parameter that no counted
     rank has a gradient for gets `None`, so that optimisers skip it. Sparse gradients stay sparse.
 
-    If several batches have had a backward pass each, each batch is weighted by its own rows, unless the loop
-    has divided the gradients by the rank's rows.
+    If the gradients come from several batches' losses, each batch is weighted by its own rows, unless the
+    loop has divided by the rank's rows.
 
     If the ranks' parameters differ in the first step that calls this, all take those of rank 0. If they
     drift apart later, the run stops.
     """
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
-    weights = gang._tracker.gradient_weights
-    weight, is_first = gang._gradient_weight(module, divisor_of(parameters, weights.serial))
-    settle(parameters, weights)
+    weight, is_first = _weight_of(gang, module, module, scales_of(parameters))
+    for parameter in parameters:
+        settle(parameter, parameter.grad, weight)
     if is_first and module not in _compared:
         end_set_up()
         _make_equal(gang, list(module.parameters()))
@@ -63,7 +67,41 @@ def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.
 
     Register it with `model.register_comm_hook(gang, weigh_by_rows)`.
     """
-    return _average_bucket(gang, bucket, gang._gradient_weight(bucket.parameters()[0])[0])
+    parameters = bucket.parameters()
+    wrapper = wrappers.get(id(parameters[0]))
+    scales = scales_of(parameters if wrapper is None else wrapper.parameters())
+    weight, _ = _weight_of(gang, wrapper, parameters[0], scales)
+    if has_debts():
+        for parameter, gradient in zip(parameters, _gradients_in(bucket), strict=True):
+            settle(parameter, gradient, weight)
+    return _average_bucket(gang, bucket, weight)
+
+
+def _weight_of(gang: Gang, module: torch.nn.Module | None, part: object, scales: Scales) -> tuple[Weight, bool]:
+    weights = gang._tracker.gradient_weights
+    weight, is_first = gang._gradient_weight(part, scales)
+    if module is None or not weights.of_this_member or gang._steps.is_validating:
+        return weight, is_first
+    if (last := vars(module).get(_WINDOW, 0)) != weights.windows:
+        vars(module)[_WINDOW] = weights.windows
+        _slower.pop(id(module), None)
+        if last != weights.windows - 1:
+            weight = weigh_slower(weight, gang.all_gather, scales)
+            if part is not module:
+                _slower[id(module)] = weight
+    return _slower.get(id(module), weight), is_first
+
+
+def _gradients_in(bucket: GradBucket) -> list[torch.Tensor]:
+    """Each lies there in its parameter's layout, unless that has gaps."""
+    if (numbers := bucket.buffer()).is_sparse:
+        return [numbers]
+    likes, found = bucket.parameters(), []
+    for like, span in zip(likes, numbers.split(list(map(flat_size, likes))), strict=True):  # type: ignore[no-untyped-call]
+        flat = torch.view_as_complex(span.view(-1, 2)) if like.is_complex() else span
+        is_dense = is_non_overlapping_and_dense_or_false(like)
+        found.append(flat.as_strided(like.shape, like.stride()) if is_dense else flat.view(like.shape))
+    return found
 
 
 def weigh_equally(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.Tensor]:

@@ -35,7 +35,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: Weight | None) ->
     Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
     a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
     """
-    use, is_sum, (weight, rows) = gang._table_use, counted is None, counted or EQUAL
+    use, is_sum, (weight, rows, _) = gang._table_use, counted is None, counted or EQUAL
     dtype = flat_type(each.like for each in terms)
     has_rows = [use is not None and _has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]

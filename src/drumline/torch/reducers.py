@@ -13,8 +13,7 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from drumline.torch.accumulation import scale_at_once
-from drumline.torch.gradients import never_held, weigh_by_rows, weigh_equally
+from drumline.torch.gradients import never_held, weigh_equally, wrappers
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
@@ -107,8 +106,7 @@ def _prepare(ddp: DistributedDataParallel) -> None:
     if ddp.find_unused_parameters and not ddp.static_graph:
         for index, parameter in enumerate(_parameters_of(ddp)):
             parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
-    if any(hook is weigh_by_rows for hook, _ in ddp._comm_hooks):
-        scale_at_once(_parameters_of(ddp))
+    wrappers.update((id(each), ddp) for each in ddp.module.parameters())
     if ddp._get_ddp_logging_data().get("comm_hook"):
         return
     gang = getattr(ddp.process_group, "_gang", None)

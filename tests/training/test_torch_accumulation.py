@@ -1,0 +1,127 @@
+"""An uneven batch has its right weight where batches share a pass, or modules have paces of their own."""
+
+import contextlib
+import importlib.util
+
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = [
+    pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch"),
+    pytest.mark.usefixtures("connected"),
+]
+
+
+def averaged(gang, way):
+    """A model, what stands for it in the loop, and what the loop calls after its passes."""
+    import torch
+
+    import drumline.torch as dt
+
+    model = torch.nn.Linear(1, 1, bias=False)
+    if way == "average":
+        return model, model, lambda: dt.average_gradients(gang, model)
+    if not torch.distributed.is_initialized():
+        dt.init_process_group(gang)
+    wrapped = torch.nn.parallel.DistributedDataParallel(model)
+    wrapped.register_comm_hook(gang, dt.weigh_by_rows)
+    return model, wrapped, lambda: None
+
+
+def one_pass_for_several(gang, way, form, every):
+    import torch
+
+    def loss_of(parts):
+        outputs, means = zip(*parts, strict=True)
+        if form == "by rows":
+            return sum(len(each) * mean for each, mean in parts) / sum(map(len, outputs))
+        return {"sum": sum(means), "stack": torch.stack(means).mean(), "join": torch.cat(outputs).mean()}[form]
+
+    model, wrapped, average = averaged(gang, way)
+    own, joined, gaps = [], [], []
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(4):
+            ids = torch.from_numpy(batch["id"].astype("float32"))[:, None].square()
+            for parts, outputs in (own, wrapped(ids)), (joined, torch.cat(gang.all_gather(ids))):
+                parts.append((outputs, outputs.mean()))
+            if len(own) == every:
+                loss_of(own).backward()
+                average()
+                gaps.append(abs(model.weight.grad.item() / loss_of(joined).item() - 1))
+                own, joined, model.weight.grad = [], [], None
+    return max(gaps)
+
+
+@pytest.mark.parametrize("form, every", [("sum", 2), ("sum", 4), ("stack", 3), ("by rows", 2), ("join", 2)])
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_each_way_of_combining_batches_for_one_pass(way, form, every):
+    result = dl.train(lambda gang: one_pass_for_several(gang, way, form, every), dl.range(21), workers=2)
+    assert result.values[0] < 1e-5
+
+
+def test_summed_losses_are_refused_if_their_graph_allows_only_one_pass():
+    def fit(gang):
+        import torch
+        from torch.utils.checkpoint import checkpoint
+
+        model, _, average = averaged(gang, "average")
+        for epoch in gang.epochs(1):
+            total = 0
+            for batch in epoch.batches(4):
+                ids = torch.from_numpy(batch["id"].astype("float32"))[:, None].requires_grad_()
+                total += checkpoint(model, ids, use_reentrant=True).mean()
+            total.backward()
+            average()
+
+    with pytest.raises(dl.TaskError, match="Call backward for each batch"):
+        dl.train(fit, dl.range(21), workers=2)
+
+
+def at_two_paces(gang, way, is_slow_first, lost_at=None, epochs=4):
+    import torch
+
+    (slow, wrapped, average_slow), (quick, other, average_quick) = averaged(gang, way), averaged(gang, way)
+    wanted, gaps = 0, []
+
+    def step_quickly(ids):
+        other(ids).mean().backward()
+        average_quick()
+        gaps.append(quick.weight.grad.item() / torch.cat(gang.all_gather(ids)).mean().item() - 1)
+        quick.zero_grad()
+
+    for epoch in gang.epochs(epochs):
+        for batch in epoch.batches(4):
+            if lost_at:
+                crash_once_saved(gang, f"paces-{way}", lost_at)
+            ids, is_due = torch.from_numpy(batch["id"].astype("float32"))[:, None].square(), gang.step % 5 == 4
+            wanted += torch.cat(gang.all_gather(ids)).mean().item()
+            if not is_slow_first:
+                step_quickly(ids)
+            with contextlib.nullcontext() if is_due or way == "average" else wrapped.no_sync():
+                wrapped(ids).mean().backward()
+            if is_due:
+                average_slow()
+                gaps.append(slow.weight.grad.item() / wanted - 1)
+                wanted, slow.weight.grad = 0, None
+            if is_slow_first:
+                step_quickly(ids)
+    return gaps
+
+
+@pytest.mark.parametrize("is_slow_first", [False, True])
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_two_paces_across_the_ends_of_epochs(way, is_slow_first):
+    gaps = dl.train(lambda gang: at_two_paces(gang, way, is_slow_first), dl.range(21), workers=2).values[0]
+    assert max(map(abs, gaps)) < 1e-5
+
+
+@pytest.mark.parametrize("way", ["average", "ddp"])
+def test_two_paces_keep_their_bits_through_a_restart(way):
+    def run(name, lost_at):
+        options = {"workers": 2, "checkpoint_every": 4, "name": name}
+        return dl.train(lambda gang: at_two_paces(gang, way, False, lost_at), dl.range(21), **options)
+
+    result = run(f"paces-{way}", 4)
+    assert result.generations == 2 and result.values == run(None, None).values
