@@ -1,0 +1,95 @@
+"""Numbers that each rank has made of a column in a way of its own are refused, and sound ones are not."""
+
+import sys
+
+import cloudpickle
+import numpy as np
+import pandas as pd
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.boosting.comparing import lgb, train_with, xgb
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def train(kind, features, labels=lambda rows: rows["y"], objective=None, **options):
+    def fit(gang):
+        rows, library = gang.share(), "lightgbm" if kind == "lightgbm" else "xgboost"
+        if kind == "quantile":
+            dl.xgboost.connect(gang)
+        make = {"lightgbm": lgb.Dataset, "xgboost": xgb.DMatrix, "quantile": xgb.QuantileDMatrix}[kind]
+        params, more = ({"objective": objective}, {}) if kind == "lightgbm" else ({}, {"obj": objective})
+        train_with(library, gang, params, 2, make(features(rows), labels(rows)), {}, **more)
+
+    id = pl.col("id")
+    rows = dl.range(3000).with_columns(
+        city=pl.when(id % 21 > 0).then(pl.format("city {}", id % 20)),
+        km=(id.hash(1) % 10**6 / 10**5).exp(),
+        fare=pl.when(id % 4 > 0).then(id.hash(2) % 100 / 10),
+        hour=id % 24,
+        y=10.0 * (id.hash(3) % 20),
+    )
+    dl.train(fit, rows, **{"workers": 3} | options)
+
+
+def codes(rows):
+    return np.c_[rows["hour"], pd.factorize(rows["city"])[0]]
+
+
+@pytest.mark.parametrize("kind", ["lightgbm", "xgboost", "quantile"])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_codes_from_one_share_are_refused(kind):
+    with pytest.raises(dl.TaskError, match=r"made feature 1 from the column 'city' in different ways"):
+        train(kind, codes, shuffle=kind != "quantile")
+
+
+def test_one_worker_may_make_its_own_codes():
+    train("xgboost", codes, workers=1)
+
+
+FIGURES = {
+    "km": lambda rows: (rows["km"] - rows["km"].mean()) / rows["km"].std(),
+    "hour": lambda rows: pd.Series(rows["y"]).groupby(rows["hour"]).transform("mean"),
+    "fare": lambda rows: np.nan_to_num(rows["fare"], nan=np.nanmean(rows["fare"])),
+}
+
+
+@pytest.mark.parametrize("column", FIGURES)
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_other_figures_from_one_share_are_refused(column):
+    with pytest.raises(dl.TaskError, match=f"made feature 0 from the column '{column}'"):
+        train("lightgbm", lambda rows: pd.DataFrame({"x": FIGURES[column](rows)}))
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_labels_from_one_share_are_refused():
+    with pytest.raises(dl.TaskError, match="made the label from the column 'city'"):
+        train("xgboost", lambda rows: rows["km"][:, None], lambda rows: codes(rows)[:, 1])
+
+
+@pytest.mark.parametrize("kind", ["lightgbm", "xgboost"])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_an_objective_that_uses_its_shares_mean_is_refused(kind):
+    def centred(predictions, rows):
+        return predictions - (rows.get_label() - rows.get_label().mean()), np.ones(len(predictions))
+
+    with pytest.raises(dl.TaskError, match="made the objective's gradient from"):
+        train(kind, lambda rows: rows["km"][:, None], objective=centred)
+
+
+@pytest.mark.parametrize("shuffle", [True, False])
+@pytest.mark.parametrize("kind", ["lightgbm", "xgboost", "quantile"])
+def test_what_each_row_gives_by_itself_is_accepted(kind, shuffle):
+    def features(rows):
+        id, hour, km = rows["id"], rows["hour"], rows["km"]
+        city = pd.Categorical(rows["city"], [f"city {each}" for each in range(20)]).codes
+        made = np.log(km), -km, np.sin(hour), km * hour, city, id // 1000, id % 1000, id % 3, id > 2990
+        return np.c_[*made, np.eye(24)[hour], rows["fare"], np.isnan(rows["fare"]), np.random.rand(len(id))]
+
+    def squared(predictions, rows):
+        return predictions - rows.get_label(), np.ones(len(predictions))
+
+    train(kind, features, lambda rows: np.log1p(rows["y"]), squared, shuffle=shuffle)
