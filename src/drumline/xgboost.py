@@ -13,6 +13,7 @@ import xgboost as xgb
 from xgboost.tracker import RabitTracker
 
 from drumline.boosting import xgboost_settings
+from drumline.boosting.own_codes import check_features
 from drumline.boosting.own_metrics import OwnMetrics, Share, joined
 from drumline.boosting.ranks import (
     SAME_COLUMNS,
@@ -29,6 +30,7 @@ from drumline.training.api import Checkpoint, Gang
 __all__ = ["connect", "load_booster", "train"]
 
 NEVER_S = 20 * 24 * 3600  # XGBoost's own time limit. `step_timeout` decides when a rank is hung.
+MOST_COPIED_BINS = 10_000_000  # Each takes 16 bytes meanwhile.
 HIGHER_IS_BETTER = ("auc", "aucpr", "map", "ndcg", "pre", "interval-regression-accuracy")
 OWN_TO_A_RANK = ("nthread", "n_jobs", "verbosity")
 FIELDS = ("label", "weight", "base_margin", "label_lower_bound", "label_upper_bound")
@@ -105,9 +107,18 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
         advice = "call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
         require_same(gang, {"their bins": [each.tobytes() for each in dtrain.get_quantile_cut()]}, advice)
     count_rows(gang, dtrain.num_row(), "dtrain")
+    check_features(gang, dtrain.num_row(), partial(_rows_at, dtrain), dtrain.get_label())
     for matrix, name in evals:
         if isinstance(matrix, xgb.QuantileDMatrix) and matrix is not dtrain and matrix.ref is None:
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
+
+
+def _rows_at(matrix: xgb.DMatrix, indices: np.ndarray) -> Any:
+    """A QuantileDMatrix gives its rows' bins, and only all at once."""
+    if not isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+        return matrix.slice(indices).get_data()
+    is_small = isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS
+    return matrix.get_data()[indices] if is_small else np.empty((len(indices), 0))
 
 
 def _categories_of(holder: xgb.DMatrix | xgb.Booster) -> dict[str, list[object]]:

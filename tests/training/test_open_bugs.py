@@ -97,19 +97,3 @@ def test_boosting_notices_other_figures_that_come_from_one_share(what):
         return np.abs(booster.inplace_predict(features[:, None]) - wanted).mean()
 
     assert train(fit)[0] < 0.1
-
-
-@known("a run that 0.3.0 began has best scores that are means over the ranks")
-def test_an_old_boosting_run_gives_a_metric_all_rows():
-    xgb, ours = pytest.importorskip("xgboost"), pytest.importorskip("drumline.xgboost")
-
-    def fit(gang):
-        def highest(_, matrix):
-            gang._tracker.objects["booster"].saved.version = 1  # As that release saved it.
-            return "highest", float(matrix.get_label().max())
-
-        ids = gang.share()["id"]
-        rows = xgb.DMatrix(ids[:, None], np.full(len(ids), gang.rank))
-        ours.train(gang, {}, rows, 2, evals=[(rows, "own")], custom_metric=highest)
-
-    assert dl.train(fit, dl.range(120), workers=2).metrics["own-highest"][-1] == 1

@@ -11,6 +11,7 @@ from lightgbm.basic import _data_from_pandas
 from lightgbm.compat import pd_CategoricalDtype, pd_DataFrame
 
 from drumline.boosting.lightgbm_settings import is_on, objective_of
+from drumline.boosting.own_codes import check_features
 from drumline.boosting.ranks import SAME_COLUMNS, first_difference, gathered, require_same
 from drumline.training.api import Gang
 
@@ -60,22 +61,11 @@ def construct(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any], counts: 
     table, start, total = table_of(rows), sum(counts[: gang.rank]), sum(counts)
     drawn = rows._create_sample_indices(total_nrow=total)
     own = drawn[(start <= drawn) & (drawn < start + counts[gang.rank])] - start
-    names, categorical = rows.feature_name, rows.categorical_feature
-    if isinstance(table, pd_DataFrame):
-        # It refuses a frame without rows, which a small share of the sample may be.
-        padded = table.iloc[[0, *own]]
-        sample, names, categorical, _ = _data_from_pandas(padded, names, categorical, rows.pandas_categorical)
-        sample = sample[1:]
-    elif scipy.sparse.issparse(table):
-        sample = scipy.sparse.csr_matrix(table)[own]
-    elif isinstance(table, np.ndarray):
-        sample = table[own]
-    else:
-        frame = nw.from_native(table)
-        sample = frame[own].select(nw.all().cast(nw.Float64)).to_numpy()
-        names = frame.columns if names == "auto" else names
+    sample, names, categorical = _rows_at(rows, table, own)
     columns = {"the number of columns": table.shape[1], "the columns' names": names}
     require_same(gang, columns | {"categorical_feature": categorical}, SAME_COLUMNS)
+    labels = np.ravel(() if rows.label is None else rows.label)
+    check_features(gang, counts[gang.rank], lambda at: _rows_at(rows, table, at)[0], labels)
     stack = scipy.sparse.vstack if scipy.sparse.issparse(sample) else np.vstack
     # Features are dropped if no split leaves this many rows, which LightGBM scales to its sample.
     fewest = int(params.get("min_data_in_leaf", DEFAULT_MIN_DATA_IN_LEAF)) * len(drawn) // total
@@ -91,6 +81,25 @@ def construct(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any], counts: 
     rows.reference.params |= rows.get_params()
     rows.reference.pandas_categorical = rows.pandas_categorical
     rows.construct().reference = None
+
+
+def _rows_at(rows: lgb.Dataset, table: Any, own: np.ndarray) -> tuple[Any, Any, Any]:
+    """As numbers, with the features' names and which are categorical."""
+    names, categorical = rows.feature_name, rows.categorical_feature
+    if isinstance(table, pd_DataFrame):
+        # It refuses a frame without rows, which a small share of the sample may be.
+        padded = table.iloc[[0, *own]]
+        sample, names, categorical, _ = _data_from_pandas(padded, names, categorical, rows.pandas_categorical)
+        sample = sample[1:]
+    elif scipy.sparse.issparse(table):
+        sample = scipy.sparse.csr_matrix(table)[own]
+    elif isinstance(table, np.ndarray):
+        sample = table[own]
+    else:
+        frame = nw.from_native(table)
+        sample = frame[own].select(nw.all().cast(nw.Float64)).to_numpy()
+        names = frame.columns if names == "auto" else names
+    return sample, names, categorical
 
 
 def check_labels(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any]) -> None:

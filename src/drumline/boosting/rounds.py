@@ -7,6 +7,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 
+from drumline.boosting.own_codes import checked
 from drumline.boosting.ranks import SAME_VALUE, first_difference, gathered, require_same
 from drumline.errors import Error, ResumeError
 from drumline.runtime.arguments import whole_number
@@ -173,7 +174,7 @@ def boost(
         if patience and number - oldest >= patience:
             saved.best_rounds = oldest
             break
-        scores = trainer.boost(number, objective, metric)
+        scores = trainer.boost(number, objective and checked(gang, trainer.rows, objective), metric)
         gang.report(**{score.name: score.value for score in scores})
         if patience:
             _follow(saved, scores, number + 1, min_delta)

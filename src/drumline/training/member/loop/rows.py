@@ -4,6 +4,8 @@ import pickle
 from collections.abc import Iterator
 from time import monotonic
 
+import numpy as np
+
 from drumline.errors import Error, ResumeError
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
@@ -17,6 +19,7 @@ from drumline.training.member.reporter import Reporter
 from drumline.training.messages import Launch
 
 SHARE_BATCH_ROWS = 2**16
+SAMPLE_ROWS = 1000
 
 
 class Rows:
@@ -32,6 +35,8 @@ class Rows:
             name: Loader(ticket, group.rank, on_node) for name, ticket in launch.spec.tickets.items()
         }
         self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
+        # Some rows of the last share of the data, with their indices. Boosting compares its features with them.
+        self.sample_of_share: tuple[np.ndarray, Batch] = np.arange(0), {}
 
     def read(
         self, dataset: str, epoch: int, epochs: int | None, size: int, first: int, resizes: Resizes
@@ -56,7 +61,12 @@ class Rows:
             resizes = (Resize(self._start.resizes[0].workers, 0, 0),)
         self.loaders[dataset].is_flat = False
         batches = [batch for batch, _ in self.read(dataset, 0, None, SHARE_BATCH_ROWS, 0, resizes)]
-        return join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
+        share = join(batches or [empty_batch(pickle.loads(self._schemas)[dataset])])
+        if dataset == "data":
+            count = min(map(len, share.values()), default=0)
+            indices = np.sort(np.random.default_rng(0).choice(count, min(count, SAMPLE_ROWS), replace=False))
+            self.sample_of_share = indices, {name: each[indices] for name, each in share.items()}
+        return share
 
     def validation(self, size: int, is_flat: bool) -> Iterator[Batch]:
         key, self.loaders["validation"].is_flat = object(), is_flat
