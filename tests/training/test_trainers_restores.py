@@ -1,0 +1,125 @@
+"""What PyTorch's wrappers and Lightning's callbacks keep through a restore, and what is refused."""
+
+import importlib.util
+import os
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+from tests.training.test_lightning_going_on import line
+
+pytestmark = [
+    pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
+    pytest.mark.usefixtures("connected"),
+]
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_fsdp_is_refused_by_name():
+    def fit(gang):
+        import torch
+        from torch.distributed.device_mesh import init_device_mesh
+        from torch.distributed.fsdp import fully_shard
+
+        from drumline.torch import init_process_group
+
+        init_process_group(gang)
+        model = fully_shard(torch.nn.Embedding(100, 4), mesh=init_device_mesh("cpu", (gang.size,)))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                model(torch.from_numpy(batch["id"])).square().mean().backward()
+
+    with pytest.raises(dl.Error, match="FSDP"):
+        dl.train(fit, dl.range(100), workers=2)
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_lightning_resumes_with_other_workers_after_a_sanity_check_with_torchmetrics():
+    def fit(gang, epochs, unit=1):
+        import lightning
+        import torchmetrics
+
+        from drumline.lightning import Trainer
+
+        class Scored(type(line())):
+            def __init__(self):
+                super().__init__()
+                self.error = torchmetrics.MeanSquaredError()
+
+            def validation_step(self, batch):
+                self.error.update(self.slope * batch["x"], batch["y"])
+                self.log("error", self.error)
+
+        class Keeper(lightning.Callback):
+            def __init__(self):
+                self.scores, self.unit = [], unit
+
+            def on_validation_end(self, trainer, _):
+                self.scores.append(self.unit * trainer.callback_metrics["error"].item())
+
+        keeper = Keeper()
+        Trainer(gang, batch_size=4, max_epochs=epochs, callbacks=[keeper]).fit(Scored())
+        return len(keeper.scores)
+
+    rows = dl.range(40).select(x=pl.col("id") / 40, y=pl.col("id") / 20).cast(pl.Float32)
+    options = {"validation": rows, "name": "sanity"}
+    dl.train(lambda gang: fit(gang, 1), rows, workers=2, **options)
+    with pytest.raises(dl.ResumeError, match="unit was 1, and is now 2"):
+        dl.train(lambda gang: fit(gang, 2, 2), rows, workers=1, resume=True, changed=["workers"], **options)
+    resumed = dl.train(
+        lambda gang: fit(gang, 2), rows, workers=1, resume=True, changed=["workers"], **options
+    )
+    assert (resumed.steps, resumed.values) == (15, [3])
+
+
+@pytest.mark.parametrize("every", [8, 1000])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_lightnings_files_of_lost_steps_do_not_push_later_ones_to_other_names(tmp_path, every):
+    def fit(gang):
+        from lightning.pytorch.callbacks import ModelCheckpoint
+
+        from drumline.lightning import Trainer
+
+        def at_step(_):
+            if every == 8:
+                crash_once_saved(gang, f"files-{every}", 8, at=12)
+            elif (gang.generation, gang.step) == (0, 12):
+                os._exit(1)
+            return 0
+
+        best = ModelCheckpoint(tmp_path, "best", monitor="loss", save_last=True)
+        saved = [best, ModelCheckpoint(tmp_path, "all", save_top_k=-1)]
+        Trainer(gang, 4, max_epochs=3, callbacks=saved, enable_checkpointing=True).fit(line(at_step=at_step))
+
+    (tmp_path / "all.ckpt").write_text("an earlier night's")
+    rows = dl.range(40).select(x=pl.col("id") / 40, y=pl.col("id") / 20).cast(pl.Float32)
+    assert dl.train(fit, rows, workers=2, name=f"files-{every}", checkpoint_every=every).generations == 2
+    names = sorted(each.stem for each in tmp_path.glob("*.ckpt"))
+    assert names == ["all", "all-v1", "all-v2", "all-v3", "best", "last"]
+    assert (tmp_path / "all.ckpt").read_text() == "an earlier night's"
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_a_wrapper_that_the_loop_made_keeps_its_hook():
+    def fit(gang, epochs):
+        import torch
+
+        from drumline.torch import init_process_group, weigh_by_rows
+
+        init_process_group(gang)
+        net, gaps = torch.nn.Linear(1, 1, bias=False), []
+        for epoch in gang.epochs(epochs):
+            if epoch.index == 0:
+                model = torch.nn.parallel.DistributedDataParallel(net)
+                model.register_comm_hook(gang, weigh_by_rows)
+            for batch in epoch.batches(4):
+                net.zero_grad()
+                model(ids := torch.from_numpy(batch["id"].astype("float32"))[:, None]).mean().backward()
+                gaps.append(abs(net.weight.grad - torch.cat(gang.all_gather(ids)).mean()).item())
+        return gaps
+
+    for epochs in 1, 3:
+        result = dl.train(lambda gang, n=epochs: fit(gang, n), dl.range(13), workers=2, name="hook", resume=True)
+    assert len(result.values[0]) == 6 and max(result.values[0]) < 1e-5
