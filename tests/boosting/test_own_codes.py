@@ -89,3 +89,27 @@ def test_what_each_row_gives_by_itself_is_accepted(kind, shuffle):
         return predictions - rows.get_label(), np.ones(len(predictions))
 
     train(kind, features, lambda rows: np.log1p(rows["y"]), squared, shuffle=shuffle)
+
+
+@pytest.mark.parametrize("kind", ["lightgbm", "xgboost", "quantile"])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_a_resume_must_name_other_features_or_labels(kind):
+    def run(rounds, columns=("km", "hour"), unit=1, **options):
+        def fit(gang):
+            rows, library = gang.share(), "lightgbm" if kind == "lightgbm" else "xgboost"
+            if kind == "quantile":
+                dl.xgboost.connect(gang)
+            make = {"lightgbm": lgb.Dataset, "xgboost": xgb.DMatrix, "quantile": xgb.QuantileDMatrix}[kind]
+            matrix = make(np.column_stack([rows[each] for each in columns]), rows["km"] * unit)
+            train_with(library, gang, {}, rounds, matrix, {})
+
+        rows = dl.range(900).select(km=pl.col("id") / 7, hour=pl.col("id") % 24)
+        return dl.train(fit, rows, **{"workers": 2, "name": f"edited-{kind}", "resume": True} | options).steps
+
+    run(2)
+    with pytest.raises(dl.ResumeError, match=r"changed=\['features'\]"):
+        run(3, ("hour", "km"))
+    with pytest.raises(dl.ResumeError, match=r"changed=\['labels'\]"):
+        run(3, unit=60)
+    assert run(3, workers=1, changed=["workers"]) == 3
+    assert run(4, unit=60, workers=1, changed=["labels"]) == 4
