@@ -46,12 +46,29 @@ def test_a_restart_keeps_the_kind_of_kernel(form, dynamic):
     assert (result.generations, result.values) == (2, [[bool(dynamic)] * 6])
 
 
-def test_too_many_shapes_are_refused_and_the_advice_works():
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_shapes_past_the_first_64_run_uncompiled_also_after_a_restart():
+    def fit(gang):
+        import torch
+
+        compiled, seen = torch.compile(lambda x: x + torch.compiler.is_compiling(), backend="eager"), []
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, "shapes", 60)
+                seen.append(compiled(torch.zeros(1 + gang.step % 80))[0].item())
+        return seen
+
+    result = dl.train(fit, dl.range(90), workers=1, checkpoint_every=60, name="shapes")
+    assert (result.generations, result.values) == (2, [[1] * 64 + [0] * 16 + [1] * 10])
+
+
+def test_too_many_kernels_for_one_shape_are_refused_and_the_advice_works():
     def fit(gang, dynamic):
         import torch
 
-        compiled = torch.compile(lambda x: x.sum(), dynamic=dynamic, backend="eager")
-        return sum(compiled(torch.ones(length)).item() for length in range(100))
+        compiled = torch.compile(lambda x, n: x + n, dynamic=dynamic, backend="eager")
+        torch.compiler.config.recompile_limit = 16
+        return sum(compiled(torch.zeros(1), number).item() for number in range(100))
 
     with pytest.raises(Exception, match=r"torch.compile\(model, dynamic=True\)"):
         dl.train(lambda gang: fit(gang, None), workers=1)
