@@ -220,6 +220,41 @@ def test_an_actor_outlasts_a_reset_of_the_link_to_its_node(shared_cluster):
     assert shared_cluster.run(HEAD + program).stdout == "2\n"
 
 
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_a_reset_does_not_hold_a_result_back_until_its_batch_ends(shared_cluster, tmp_path):
+    program = f"""
+    from pathlib import Path
+
+    def wait_for(name):
+        while not Path("{tmp_path}", name).exists():
+            time.sleep(0.01)
+
+    @dl.remote
+    class Server:
+        def step(self, name, then):
+            Path("{tmp_path}", name).touch()
+            wait_for(then)
+
+    async def reset():
+        for link in session.workers._links.values():
+            link.connection.abort()
+
+    session, server = dl.connect(), Server.remote()
+    server.step.remote("busy", "queued")
+    wait_for("busy")
+    loaded, serving = server.step.remote("loading", "reset"), server.step.remote("serving", "stop")
+    dl.get(dl.remote(lambda: 0).remote())  # Both calls are queued by now, and so share a batch.
+    Path("{tmp_path}", "queued").touch()
+    wait_for("loading")
+    session.run(reset())
+    Path("{tmp_path}", "reset").touch()
+    dl.get(loaded, timeout=30)
+    Path("{tmp_path}", "stop").touch()
+    print(dl.get(serving))
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "None\n"
+
+
 def test_an_actor_runs_each_call_once_while_all_its_links_are_reset_again_and_again(shared_cluster):
     program = """
     import asyncio, itertools, os
