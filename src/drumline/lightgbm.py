@@ -125,7 +125,10 @@ class _LightGBMTrainer:
         predictor = _InnerPredictor.from_booster(model, self._params) if model else None
         self._train_set._update_params(self._params)._set_predictor(predictor)
         self._construct(model, is_version_1=saved.version == 1)
-        self._booster = lgb.Booster(self._params, self._train_set)
+        # Several ranks only estimate a leaf's rows, and fail on a split for which that gives 0.
+        is_unbounded = self._gang.size > 1 and str(self._params.get("min_data_in_leaf")) == "0"
+        least = {"min_data_in_leaf": 1} if is_unbounded else {}
+        self._booster = lgb.Booster(self._params | least, self._train_set)
         if self._drops_when_read:
             # Whether DART's first read takes a draw depends on memory that it never sets. So undo it.
             self._booster._Booster__inner_predict(data_idx=0)
@@ -160,6 +163,9 @@ class _LightGBMTrainer:
 
     def evaluated_labels(self) -> list[np.ndarray]:
         return [np.asarray(() if each.label is None else each.label) for each in self._valid_sets.values()]
+
+    def training_sums(self) -> dict[str, np.ndarray]:
+        return lightgbm_rows.sums_of(self._train_set)
 
     @property
     def rows(self) -> int:

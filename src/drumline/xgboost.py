@@ -19,6 +19,7 @@ from drumline.boosting.ranks import (
     SAME_COLUMNS,
     SAME_VALUE,
     check_queries,
+    column_sums,
     count_rows,
     require_same,
 )
@@ -115,10 +116,12 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
 
 def _rows_at(matrix: xgb.DMatrix, indices: np.ndarray) -> Any:
     """A QuantileDMatrix gives its rows' bins, and only all at once."""
-    if not isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
-        return matrix.slice(indices).get_data()
-    is_small = isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS
-    return matrix.get_data()[indices] if is_small else np.empty((len(indices), 0))
+    if isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS:
+        return matrix.get_data()[indices]
+    try:
+        return matrix.slice(indices, allow_groups=True).get_data()
+    except xgb.core.XGBoostError:  # It holds only bins, or lies in external memory.
+        return np.broadcast_to(np.float32(0), (len(indices), matrix.num_col()))
 
 
 def _categories_of(holder: xgb.DMatrix | xgb.Booster) -> dict[str, list[object]]:
@@ -262,6 +265,17 @@ class _XGBoostTrainer:
 
     def evaluated_labels(self) -> list[np.ndarray]:
         return [matrix.get_label() for matrix, _ in self._evals]
+
+    def training_sums(self) -> dict[str, np.ndarray]:
+        matrix, features = self._dtrain, np.zeros(self._dtrain.num_col(), np.uint32)
+        if isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+            starts, cuts = matrix.get_quantile_cut()  # Only each feature's last is the same for any workers.
+            features += column_sums(cuts[starts[1:] - 1][None]) * (self._gang.rank == 0)
+        else:
+            for indices in np.array_split(np.arange(self.rows), 1 + matrix.num_nonmissing() // 2**22):
+                features += column_sums(_rows_at(matrix, indices)) if len(indices) else 0
+        labels, weights = column_sums(matrix.get_label().ravel()), column_sums(matrix.get_weight())
+        return {"features": features, "labels": labels, "weights": weights}
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))

@@ -235,3 +235,24 @@ def test_one_worker_ranks_queries_whose_rows_stay_together(library, params):
 )
 def test_one_worker_takes_what_several_refuse(library, params):
     assert_equal(*both(library, params, workers=1))
+
+
+def test_lightgbm_takes_leaves_of_any_size_though_it_estimates_some_as_empty():
+    def make(x, y, _):
+        return lgb.Dataset(x, y, weight=np.where(x[:, 5] > 0, 0.02, 1))
+
+    params = {"min_data_in_leaf": 0, "num_leaves": 500}
+    together, alone = both("lightgbm", params, rounds=20, make=make)
+    assert together.metrics["held-l2"][-1] < 1.06 * alone.metrics["held-l2"][-1]
+
+
+def test_lightgbm_alone_gives_up_a_feature_that_several_workers_try_again():
+    """The second feature gains nothing at the root, and much below it."""
+    x = np.array([[0, 0], [0, 1], [1, 0], [1, 1]] * 50, float)
+    y = 4 * x[:, 0] + (x[:, 0] != x[:, 1])
+
+    def leaves(gang):
+        booster = train_with("lightgbm", gang, {"min_gain_to_split": 1}, 1, lgb.Dataset(x, y), {})
+        return (booster if gang else booster[0]).dump_model()["tree_info"][0]["num_leaves"]
+
+    assert (leaves(None), dl.train(leaves, workers=2).values) == (2, [4, 4])

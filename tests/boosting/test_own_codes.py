@@ -92,7 +92,6 @@ def test_what_each_row_gives_by_itself_is_accepted(kind, shuffle):
 
 
 @pytest.mark.parametrize("kind", ["lightgbm", "xgboost", "quantile"])
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_a_resume_must_name_other_features_or_labels(kind):
     def run(rounds, columns=("km", "hour"), unit=1, **options):
         def fit(gang):
@@ -104,7 +103,9 @@ def test_a_resume_must_name_other_features_or_labels(kind):
             train_with(library, gang, {}, rounds, matrix, {})
 
         rows = dl.range(900).select(km=pl.col("id") / 7, hour=pl.col("id") % 24)
-        return dl.train(fit, rows, **{"workers": 2, "name": f"edited-{kind}", "resume": True} | options).steps
+        return dl.train(
+            fit, rows, **{"workers": 2, "name": f"edited-{kind}", "resume": rounds > 2} | options
+        ).steps
 
     run(2)
     with pytest.raises(dl.ResumeError, match=r"changed=\['features'\]"):

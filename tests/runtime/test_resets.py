@@ -220,7 +220,6 @@ def test_an_actor_outlasts_a_reset_of_the_link_to_its_node(shared_cluster):
     assert shared_cluster.run(HEAD + program).stdout == "2\n"
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_a_reset_does_not_hold_a_result_back_until_its_batch_ends(shared_cluster, tmp_path):
     program = f"""
     from pathlib import Path

@@ -37,7 +37,9 @@ def one_pass_for_several(gang, way, form, every):
         outputs, means = zip(*parts, strict=True)
         if form == "by rows":
             return sum(len(each) * mean for each, mean in parts) / sum(map(len, outputs))
-        return {"sum": sum(means), "stack": torch.stack(means).mean(), "join": torch.cat(outputs).mean()}[form]
+        return {"sum": sum(means), "stack": torch.stack(means).mean(), "join": torch.cat(outputs).mean()}[
+            form
+        ]
 
     model, wrapped, average = averaged(gang, way)
     own, joined, gaps = [], [], []
@@ -95,7 +97,10 @@ def at_two_paces(gang, way, is_slow_first, lost_at=None, epochs=4):
         for batch in epoch.batches(4):
             if lost_at:
                 crash_once_saved(gang, f"paces-{way}", lost_at)
-            ids, is_due = torch.from_numpy(batch["id"].astype("float32"))[:, None].square(), gang.step % 5 == 4
+            ids, is_due = (
+                torch.from_numpy(batch["id"].astype("float32"))[:, None].square(),
+                gang.step % 5 == 4,
+            )
             wanted += torch.cat(gang.all_gather(ids)).mean().item()
             if not is_slow_first:
                 step_quickly(ids)
@@ -125,3 +130,64 @@ def test_two_paces_keep_their_bits_through_a_restart(way):
 
     result = run(f"paces-{way}", 4)
     assert result.generations == 2 and result.values == run(None, None).values
+
+
+def awkward(gang, way, case):
+    """Two modules accumulate three batches, and the first is averaged before the second's last pass."""
+    import torch
+
+    modules, wanted, gaps = [averaged(gang, way), averaged(gang, way)], 0, []
+    for epoch in gang.epochs(3):
+        for batch in epoch.batches(1 if case == "empty" else 4):
+            ids, is_due = torch.from_numpy(batch["id"].astype("float32"))[:, None] + 1, gang.step % 3 == 2
+            is_bad = case == "dropped" and gang.step == 1
+            wanted = 0 if is_bad else wanted + torch.cat(gang.all_gather(ids)).mean().item()
+            for model, wrapped, average in modules:
+                with contextlib.nullcontext() if is_due or way == "average" else wrapped.no_sync():
+                    loss = wrapped(torch.ones(1)).sum() * ids.mean() * (torch.nan if is_bad else 1)
+                    if case == "by hand":
+                        [part], held = torch.autograd.grad(loss * 2, model.weight), model.weight.grad
+                        model.weight.grad = part / 2 if held is None else held.add_(part / 2)
+                    else:
+                        loss.backward()
+                if is_due:
+                    average()
+                    gaps.append(abs(model.weight.grad.item() / wanted - 1))
+                if is_due or is_bad:
+                    model.zero_grad(set_to_none=is_due)
+            wanted *= not is_due
+    return gaps
+
+
+@pytest.mark.parametrize("case", ["plain", "empty", "dropped", "by hand"])
+def test_awkward_accumulations(case):
+    for way in ["average", "ddp"][: 1 if case == "by hand" else 2]:
+        gaps = dl.train(lambda gang, way=way: awkward(gang, way, case), dl.range(13), workers=2).values[0]
+        assert gaps and all(each < 1e-5 for each in gaps)
+
+
+def test_lightning_accumulates_past_an_empty_batch():
+    pytest.importorskip("lightning")
+
+    def fit(gang):
+        import lightning
+        import torch
+
+        from drumline.lightning import Trainer
+
+        class Module(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.weight, self.wanted = torch.nn.Parameter(torch.zeros(())), 0
+
+            def training_step(self, batch):
+                self.wanted -= torch.cat(gang.all_gather(ids := batch["id"].float())).mean().item() / 4
+                return self.weight * ids.mean()
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), 1)
+
+        Trainer(gang, 1, max_epochs=2, accumulate_grad_batches=4).fit(module := Module())
+        return module.weight.item() / module.wanted
+
+    assert dl.train(fit, dl.range(13), workers=2).values[0] == pytest.approx(1, 1e-5)

@@ -46,7 +46,6 @@ def test_a_restart_keeps_the_kind_of_kernel(form, dynamic):
     assert (result.generations, result.values) == (2, [[bool(dynamic)] * 6])
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_shapes_past_the_first_64_run_uncompiled_also_after_a_restart():
     def fit(gang):
         import torch
@@ -85,3 +84,19 @@ def test_a_dynamic_kernel_does_not_tie_lengths_that_were_equal_at_first():
         return len(graphs)
 
     assert dl.train(fit, workers=1).values == [1]
+
+
+def test_compiled_code_takes_gradients():
+    def fit(gang):
+        import torch
+
+        torch.compile(lambda x: x + 1, backend="eager")(
+            torch.ones(1)
+        )  # The compiler now knows its functions.
+        import drumline.torch  # noqa: F401
+
+        whole = torch.compile(torch.func.grad(torch.square), backend="aot_eager", fullgraph=True)
+        broken = torch.compile(lambda x: torch.autograd.grad(x.square(), x)[0] + 1, backend="aot_eager")
+        return whole(torch.tensor(3.0)).item(), broken(torch.nn.Parameter(torch.tensor(3.0))).item()
+
+    assert dl.train(fit, workers=1).values == [(6, 7)]

@@ -165,5 +165,3 @@ def test_a_rank_may_skip_backward_passes(rows):
 
 def test_the_batches_losses_are_added_up_for_one_pass():
     assert dl.train(lambda gang: gap_after(gang, sums_losses=True), dl.range(21), workers=2).values[0] < 1e-5
-
-

@@ -12,7 +12,7 @@ from lightgbm.compat import pd_CategoricalDtype, pd_DataFrame
 
 from drumline.boosting.lightgbm_settings import is_on, objective_of
 from drumline.boosting.own_codes import check_features
-from drumline.boosting.ranks import SAME_COLUMNS, first_difference, gathered, require_same
+from drumline.boosting.ranks import SAME_COLUMNS, column_sums, first_difference, gathered, require_same
 from drumline.training.api import Gang
 
 MOST_ROWS = 2**31 - 1  # LightGBM counts all ranks' rows in 32 bits.
@@ -100,6 +100,20 @@ def _rows_at(rows: lgb.Dataset, table: Any, own: np.ndarray) -> tuple[Any, Any, 
         sample = frame[own].select(nw.all().cast(nw.Float64)).to_numpy()
         names = frame.columns if names == "auto" else names
     return sample, names, categorical
+
+
+def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
+    """Of a Dataset that is not yet constructed. Categories are left out, since their codes may change."""
+    table, features = rows.data, np.zeros(0, np.uint64)
+    if isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
+        features = column_sums(table)
+    elif hasattr(table, "shape"):
+        frame = table if isinstance(table, pd_DataFrame) else nw.from_native(table)
+        columns = (nw.from_native(frame[name], series_only=True) for name in frame.columns)
+        features = np.hstack(
+            [column_sums(each.to_numpy() if each.dtype.is_numeric() else ()) for each in columns]
+        )
+    return {"features": features, "labels": column_sums(rows.label), "weights": column_sums(rows.weight)}
 
 
 def check_labels(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any]) -> None:

@@ -1,7 +1,7 @@
 """Refuses numbers that each rank has made of a column in a way of its own, such as its share's codes.
 
-They follow the column without exception on each rank, and not on two ranks together. If a row's number did not
-depend on its rank, each exception would as likely have fallen within a rank.
+They follow the column without exception on each rank, and not on two ranks together. If a row's number did
+not depend on its rank, each exception would as likely have fallen within a rank.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -29,12 +29,14 @@ def check_features(gang: Gang, count: int, features: Callable[[np.ndarray], Any]
 
 
 def checked(gang: Gang, count: int, objective: Callable[..., Any]) -> Callable[..., Any]:
-    """For the first round, in which all rows have one prediction, so that their gradients follow the label."""
+    """For the first round, in which all rows have one prediction, so their gradients follow the label."""
 
     def call(*arguments: Any) -> Any:
         gradients, hessians = objective(*arguments)
         rows = np.asarray(gradients)
-        advice = "Let the objective look at each row alone, with figures from all ranks, as by gang.all_reduce"
+        advice = (
+            "Let the objective look at each row alone, with figures from all ranks, as by gang.all_reduce"
+        )
         _check(gang, count * (len(rows) == count), lambda at: {"the objective's gradient": rows[at]}, advice)
         return gradients, hessians
 
@@ -54,8 +56,8 @@ def _check(gang: Gang, count: int, pick: Picker, advice: str) -> None:
     for rank, names in enumerate(gang.all_gather(found)):
         if names:
             raise ValueError(
-                f"ranks 0 and {rank} have made {names[0]} from {names[1]} in different ways, as with codes or "
-                f"a mean of their own shares. {advice}"
+                f"ranks 0 and {rank} have made {names[0]} from {names[1]} in different ways, as with codes "
+                f"or a mean of their own shares. {advice}"
             )
 
 

@@ -1,7 +1,7 @@
 """What the ranks' shares must have in common for their trees to be those of all rows."""
 
 from collections.abc import Mapping
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -34,6 +34,22 @@ def first_difference(gang: Gang, values: Mapping[str, object]) -> str | None:
 def require_same(gang: Gang, values: Mapping[str, object], advice: str) -> None:
     if difference := first_difference(gang, values):
         raise ValueError(f"{difference}: {advice}")
+
+
+def column_sums(rows: Any) -> np.ndarray:
+    """Of the numbers' bits. Added up over the ranks, they do not depend on how the rows are dealt."""
+    if hasattr(rows, "tocsr"):
+        matrix, sums = rows.tocsr(), np.zeros(rows.shape[1], np.uint32)
+        np.add.at(sums, matrix.indices, _bits(matrix.data))
+        return sums
+    table = np.asarray(() if rows is None else rows)
+    parts = np.array_split(table, 1 + table.size // 2**20)
+    return np.atleast_1d(np.sum([_bits(each).sum(axis=0, dtype=np.uint32) for each in parts], 0, np.uint32))
+
+
+def _bits(numbers: np.ndarray) -> np.ndarray:
+    with np.errstate(over="ignore"):
+        return np.nan_to_num(numbers.astype(np.float32), copy=False).view(np.uint32)
 
 
 def count_rows(gang: Gang, own: int, name: str) -> list[int]:

@@ -3,9 +3,11 @@
 import sys
 from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
+from itertools import zip_longest
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
+from xxhash import xxh3_64_digest
 
 from drumline.boosting.own_codes import checked
 from drumline.boosting.ranks import SAME_VALUE, first_difference, gathered, require_same
@@ -36,6 +38,7 @@ class Saved:
     settings: str | None = None  # LightGBM's parameters in the rounds after `kept_rounds`.
     kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
     always_reseeds: bool = True  # Before 0.5.0, LightGBM did so with any settings. Its runs go on so.
+    compares_rows: bool = False  # Whether its record of set-up has digests of the training rows.
     version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod
@@ -78,6 +81,9 @@ class RoundTrainer(Protocol[B]):
 
     def evaluated_labels(self) -> list[np.ndarray]:
         """Of this rank's rows in each set, before `begin`."""
+
+    def training_sums(self) -> dict[str, np.ndarray]:
+        """The `column_sums` of this rank's features, labels and weights, before `begin`."""
 
     def predictions(self) -> np.ndarray:
         """For this rank's training rows."""
@@ -138,6 +144,15 @@ def _checksums(gang: Gang, labels: list[np.ndarray]) -> list[int]:
     return [sum(parts) % 2**63 for parts in zip(*gathered(gang, own), strict=True)]
 
 
+def _digests(gang: Gang, sums: dict[str, np.ndarray]) -> dict[str, bytes]:
+    ranks = gathered(gang, sums)
+    totals = {
+        name: [sum(each) % 2**32 for each in zip_longest(*(r[name].tolist() for r in ranks), fillvalue=0)]
+        for name in sums
+    }
+    return {name: xxh3_64_digest(repr(each).encode()) for name, each in totals.items()}
+
+
 def boost(
     gang: Gang,
     trainer: RoundTrainer[B],
@@ -161,13 +176,15 @@ def boost(
     saved = state.saved
     if not gang.step:
         saved.version, saved.combining_metrics, saved.kept_rounds = VERSION, [], 0
+        saved.compares_rows = True
+    digests = _digests(gang, trainer.training_sums()) if saved.compares_rows else {}
     evaluated = _checksums(gang, trainer.evaluated_labels()) if patience else None
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     # The best score of another run, or on other rows, says nothing about the rounds to come.
     if not gang.step or not patience or saved.evaluated not in (None, evaluated):
         saved.best_rounds, saved.bests = None, {}
     saved.evaluated = evaluated
-    terms = Terms(settings={"params": dict(sorted(params.items()))}, own_limits=["boost.patience"])
+    terms = Terms(settings={"params": dict(sorted(params.items())), **digests}, own_limits=["boost.patience"])
     for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1), terms):
         number = saved.first_round + step
         oldest = min((best for best, _ in saved.bests.values()), default=number)

@@ -1,5 +1,6 @@
 """The gang's loops in place of Lightning's, which read a batch ahead and know nothing of checkpoints."""
 
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Generator, Iterator
@@ -17,6 +18,8 @@ from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
 from drumline.lightning.settings import Settings
 from drumline.training.member.handle import Gang
 from drumline.training.member.loop.epoch import Batch
+from drumline.training.member.set_up.edits import Terms, place_of
+from drumline.training.member.set_up.record import compare, record_of
 
 STOPPER_LIMITS = "monitor", "patience", "min_delta", "stopping_threshold", "divergence_threshold"
 # Of what `FitLoop._carried` lists after the optimisers and schedulers.
@@ -47,6 +50,7 @@ class FitLoop(_FitLoop):
         self._end = SimpleNamespace(limits=None, weights=None)
         self._clock = SimpleNamespace(elapsed_s=0.0)
         self._gang, self._batch_size = gang, batch_size
+        self._trial_results: set[tuple[int, Any]] = set()
         self.loader = _EpochLength(gang, batch_size)
 
     def run(self) -> None:
@@ -60,7 +64,7 @@ class FitLoop(_FitLoop):
         self._settings = settings = Settings(self.trainer)
         # Checkpoints name an object by the first of these variables that holds it.
         by_role, carried = self._by_role(), self._carried()
-        for epoch in steps.open_epochs(self._epochs(), self._names_of_limits(by_role)):
+        for epoch in steps.open_epochs(self._epochs(), self._terms(by_role)):
             settings.apply()
             if gang._count_batches(self._batch_size) != self.loader.last_given:
                 self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
@@ -92,6 +96,24 @@ class FitLoop(_FitLoop):
             self._end_epoch()
         self.on_run_end()
         del by_role, carried  # A variable is saved only while some later line uses it.
+
+    @contextlib.contextmanager
+    def checking_sanity(self) -> Iterator[None]:
+        """What that changes depends on each rank's first rows, and so is no edit."""
+        roots = {"all": self._carried()}
+        before = record_of(roots)
+        yield
+        after = record_of(roots)
+        self._trial_results = {place_of(pair, after) for pair in compare(before, after)[0]}
+
+    @property
+    def files(self) -> list[str]:
+        """Those of `ModelCheckpoint`. It is made within the loop, so that it is no part of set-up."""
+        paths: list[str] = vars(self._end).setdefault("files", [])
+        return paths
+
+    def _terms(self, by_role: dict[str, object]) -> Terms:
+        return Terms(own_limits=self._names_of_limits(by_role), trial_results=self._trial_results)
 
     def _optimisation(self) -> list[object]:
         return [*self.trainer.optimizers, *(each.scheduler for each in self.trainer.lr_scheduler_configs)]

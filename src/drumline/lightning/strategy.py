@@ -29,8 +29,6 @@ class _Strategy(DDPStrategy):
         )
         if trainer.state.fn == TrainerFn.FITTING or is_scored:
             self.warm_start(self.lightning_module)
-        if trainer.state.fn == TrainerFn.FITTING and self.lightning_module.automatic_optimization:
-            self._gang._tracker.gradient_weights.leave_shares_to_loop()
         super().setup(trainer)
 
     def _setup_model(self, model: torch.nn.Module) -> torch.nn.parallel.DistributedDataParallel:
@@ -40,10 +38,10 @@ class _Strategy(DDPStrategy):
         return wrapped
 
     def backward(self, closure_loss: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
-        """A rank has one weight for all the batches that it accumulates, so each gets its own share here."""
+        """A run of 0.5.0 or 0.6.0 keeps its own way of giving each accumulated batch its share."""
         gang, module = self._gang, self.lightning_module
         accumulates = module.automatic_optimization and module.trainer.accumulate_grad_batches > 1
-        if accumulates and gang._tracker.began_in >= 4 and (rows := gang.batch_rows) is not None:
+        if accumulates and gang._tracker.began_in in (4, 5) and (rows := gang.batch_rows) is not None:
             lengths = gang.all_gather(rows)
             if 0 < min(lengths) < max(lengths):
                 closure_loss = closure_loss * (rows * gang.size / sum(lengths))

@@ -1,5 +1,6 @@
 """The trainer, and the settings that it refuses."""
 
+import contextlib
 from functools import cache
 from typing import Any
 
@@ -10,6 +11,7 @@ from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 from lightning.pytorch.utilities.compile import _maybe_unwrap_optimized
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
+from drumline.lightning.files import reuse_names_of_lost_steps
 from drumline.lightning.loops import FitLoop, ValidationLoop
 from drumline.lightning.strategy import _Strategy
 from drumline.runtime.arguments import whole_number
@@ -40,6 +42,7 @@ class Trainer(pl.Trainer):
     ) -> None:
         self.gang, self.batch_size = gang, whole_number(batch_size, "the batch size", 1)
         init_process_group(gang)
+        reuse_names_of_lost_steps()
         super().__init__(
             accelerator="cpu",
             devices=1,
@@ -92,6 +95,10 @@ class Trainer(pl.Trainer):
     def predict(self, *arguments: Any, **options: Any) -> Any:
         self._check_own_loader()
         return super().predict(*arguments, **options)
+
+    def _run_sanity_check(self) -> None:
+        with self.fit_loop.checking_sanity() if self.gang._steps.is_resumed else contextlib.nullcontext():
+            super()._run_sanity_check()
 
     def _loaders(self, loop: object, stage: str, model: Any, given: Any, options: dict[str, Any]) -> Any:
         module = self.lightning_module if model is None else _unwrapped(model)

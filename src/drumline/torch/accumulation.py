@@ -1,11 +1,11 @@
 """Gives each accumulated batch its own share, though a rank's gradients are averaged with one weight.
 
-Where a rank has more or fewer rows of a batch than the ranks' mean, what its gradient lacks is kept aside as a
-debt. That is added only if the gradients turn out to be averaged batch by batch.
+Where a rank has more or fewer rows of a batch than the ranks' mean, what its gradient lacks is kept aside as
+a debt. That is added only if the gradients turn out to be averaged batch by batch.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial, wraps
 from types import SimpleNamespace
 from typing import Any
@@ -22,7 +22,9 @@ from drumline.training.member.loop.gradient_weights import GradientWeights, Scal
 _DEBT = "_gradient_lacks"  # As a parameter's attribute, it is carried across a restart.
 _hooked: set[int] = set()  # A pass may run within another.
 _failed: list[float | None] = []  # `Scales.carried` of the running passes whose debts are unknown.
-_debts: WeakValueDictionary[int, "Debt"] = WeakValueDictionary()  # Also those that a restart has brought back.
+_debts: WeakValueDictionary[int, "Debt"] = (
+    WeakValueDictionary()
+)  # Also those that a restart has brought back.
 
 
 class Debt(SimpleNamespace):
@@ -31,6 +33,8 @@ class Debt(SimpleNamespace):
     amount: Tensor | None  # None if it is unknown.
     norm: float  # Of the gradient, after its last pass.
     carried: float | None  # As in `Scales`.
+    # Since `autograd.grad` returned: the gradient before, its result, and that batch's factor.
+    handed_out: tuple[Tensor, Tensor, float] | None = None
 
     def __new__(cls, **_: Any) -> "Debt":
         debt = super().__new__(cls)
@@ -40,7 +44,7 @@ class Debt(SimpleNamespace):
 
 def follow_backward_passes() -> None:
     """PyTorch has no hook for the start of a pass."""
-    backward = torch.autograd.backward
+    backward, grad = torch.autograd.backward, torch.autograd.grad
 
     @wraps(backward)
     def weighed(tensors: Any, grad_tensors: Any = None, *arguments: Any, **options: Any) -> None:
@@ -51,6 +55,15 @@ def follow_backward_passes() -> None:
             return run(**options)
         _noting_debts(partial(run, **options), Graph(tensors, grad_tensors))
 
+    @wraps(grad)
+    def noted(outputs: Any, inputs: Any, *arguments: Any, **options: Any) -> Any:
+        inputs = tuple(inputs) if isinstance(inputs, Iterator) else inputs
+        results, weights = grad(outputs, inputs, *arguments, **options), GradientWeights.of_this_member
+        if weights and not _hooked:
+            _hand_out(weights, inputs if isinstance(inputs, list | tuple) else [inputs], results)
+        return results
+
+    torch.autograd.grad = _disable_dynamo(noted)
     torch.autograd.backward = _disable_dynamo(weighed)
     GradientWeights.on_batch.append(timeline.begin_batch)
     register_optimizer_step_post_hook(_after_step)
@@ -104,6 +117,28 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
             debt.norm = _norm(parameter.grad)
 
 
+def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
+    """The loop may add these results to the parameters' gradients."""
+    pairs = [pair for pair in zip(inputs, results, strict=False) if _is_plain(*pair)]
+    if not (pairs and weights.begin_backward() and (timeline.begin_backward(weights) or _debts)):
+        return
+    for parameter, result in pairs:
+        if _follow(parameter) or timeline.factor != 1:
+            _owe(parameter, zeros := torch.zeros_like(parameter), None)
+            before = zeros if parameter.grad is None else parameter.grad.detach().to_dense().clone()
+            vars(parameter)[_DEBT].norm = _norm(before)
+            vars(parameter)[_DEBT].handed_out = before, result.detach().clone(), timeline.factor
+
+
+def _is_plain(parameter: Any, result: Any) -> bool:
+    return (
+        type(parameter) is torch.nn.Parameter
+        and type(result) is Tensor
+        and parameter.is_floating_point()
+        and (result.layout, result.shape) == (torch.strided, parameter.shape)
+    )
+
+
 def _on_gradient(parameter: Tensor, factor: float, gradient: Tensor | None) -> Tensor | None:
     if gradient is None or factor == 1:
         return None
@@ -132,11 +167,31 @@ def _follow(parameter: Tensor) -> float:
         return 0
     if isinstance(debt, tuple):  # As the first checkpoints of format 6 have it.
         debt = Debt(amount=debt[0], norm=debt[1], carried=None)
-    ratio: float = (norm := _norm(parameter.grad)) / debt.norm if debt.norm else 0
+    if debt.handed_out:
+        debt = _after_adding_by_hand(debt, parameter.grad)
+    ratio: float = (norm := _norm(parameter.grad)) / debt.norm if 0 < debt.norm < math.inf else 0
     if ratio:
         amount = debt.amount if ratio == 1 or debt.amount is None else debt.amount * ratio
         vars(parameter)[_DEBT] = Debt(amount=amount, norm=norm, carried=debt.carried)
     return ratio
+
+
+def _after_adding_by_hand(debt: Debt, gradient: Tensor | None) -> Debt:
+    """Finds how much of the gradient is the earlier one, and how much is what the loop was given."""
+    assert debt.handed_out
+    *parts, factor = debt.handed_out
+    if gradient is None or gradient.layout != torch.strided or debt.amount is None:
+        return debt
+    columns = torch.stack([each.detach().flatten().double() for each in (*parts, gradient)])
+    if not (products := columns @ columns.T).isfinite().all():
+        return debt
+    old, new = (torch.linalg.pinv(products[:2, :2], rtol=1e-10) @ products[:2, 2]).tolist()
+    if products[0, 1] ** 2 > (1 - 1e-8) * products[0, 0] * products[1, 1]:  # As for a single number.
+        old, new = 1, ((products[1, 2] - products[0, 1]) / products[1, 1]).item()
+    if (columns[2] - old * columns[0] - new * columns[1]).norm() > 0.01 * columns[2].norm():
+        return debt
+    amount = debt.amount * old + parts[1] * (new * (factor - 1))
+    return Debt(amount=amount, norm=_norm(gradient) / (old if old > 0 else 1), carried=debt.carried)
 
 
 def _norm(gradient: Tensor | None) -> float:

@@ -77,7 +77,9 @@ def weigh_by_rows(gang: Gang, bucket: GradBucket) -> torch.futures.Future[torch.
     return _average_bucket(gang, bucket, weight)
 
 
-def _weight_of(gang: Gang, module: torch.nn.Module | None, part: object, scales: Scales) -> tuple[Weight, bool]:
+def _weight_of(
+    gang: Gang, module: torch.nn.Module | None, part: object, scales: Scales
+) -> tuple[Weight, bool]:
     weights = gang._tracker.gradient_weights
     weight, is_first = gang._gradient_weight(part, scales)
     if module is None or not weights.of_this_member or gang._steps.is_validating:

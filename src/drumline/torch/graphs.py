@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.autograd import grad
 from torch.autograd.graph import GradientEdge
 
 from drumline.training.member.loop.gradient_weights import GradientWeights
@@ -51,11 +52,11 @@ class Graph:
     """An earlier batch's loss is a single number that was made in that batch, and is used after it."""
 
     def __init__(self, tensors: Any, gradients: Any) -> None:
-        self._roots = [tensors] if isinstance(tensors, Tensor | GradientEdge) else list(tensors)
+        self._roots: list[Any] = [tensors] if isinstance(tensors, Tensor | GradientEdge) else list(tensors)
         self._gradients = gradients
         self._losses: dict[tuple[Any, int], float] = {}  # With how much higher their batches' factors are.
         self.leaves: list[Tensor] = []
-        pending = [
+        pending: list[Any] = [
             (each.grad_fn if isinstance(each, Tensor) else each.node, each.output_nr, timeline.factor)
             for each in self._roots
         ]
@@ -81,13 +82,13 @@ class Graph:
         losses = sorted(self._losses.items(), key=lambda each: each[0][0]._sequence_nr())
         edges = [GradientEdge(*edge) for edge, _ in losses]
         try:
-            weights = torch.autograd.grad(self._roots, edges, self._gradients, retain_graph=True)
+            weights = grad(self._roots, edges, self._gradients, retain_graph=True)
         except RuntimeError:
             return 1.0, None
         seeds = [weight * more for weight, (_, more) in zip(weights, losses, strict=True)]
         carried = weights[0].abs().item()
         try:
-            amounts = torch.autograd.grad(edges, leaves, seeds, retain_graph=True, allow_unused=True)
+            amounts = grad(edges, leaves, seeds, retain_graph=True, allow_unused=True)
         except RuntimeError:  # As from a reentrant checkpoint, or a compiled graph that reuses its buffers.
             return carried, None
         return carried, [each for each in zip(leaves, amounts, strict=True) if each[1] is not None]

@@ -92,10 +92,6 @@ def _renew_reducer(ddp: DistributedDataParallel) -> None:
     ddp._ddp_init_helper(parameters, is_sparse, ddp._build_debug_param_to_name_mapping(parameters), True)
     ddp.reducer._set_static_graph()
     ddp._static_graph_delay_allreduce_enqueued = False
-    for hook, state in ddp._comm_hooks:
-        assert ddp.logger
-        ddp.logger._set_comm_hook_name(hook.__qualname__)
-        dist._register_comm_hook(ddp.reducer, state, hook)
 
 
 def _prepare(ddp: DistributedDataParallel) -> None:
@@ -108,6 +104,11 @@ def _prepare(ddp: DistributedDataParallel) -> None:
             parameter.register_post_accumulate_grad_hook(partial(_on_gradient, ref(ddp), index))
     wrappers.update((id(each), ddp) for each in ddp.module.parameters())
     if ddp._get_ddp_logging_data().get("comm_hook"):
+        return
+    for hook, state in ddp._comm_hooks:  # A new reducer, as in a wrapper from a checkpoint, lacks it.
+        assert ddp.logger
+        ddp.logger._set_comm_hook_name(hook.__qualname__)
+        dist._register_comm_hook(ddp.reducer, state, hook)
         return
     gang = getattr(ddp.process_group, "_gang", None)
     if gang and gang._table_use and any(ddp._build_params_for_reducer()[1]):

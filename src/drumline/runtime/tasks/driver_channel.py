@@ -28,7 +28,7 @@ class DriverChannel:
         self._gate, self._lease = gate, lease
         self._channel, self.setup = _first_caller(gate)
         self._numbered, self._sending = Numbered[Reported](), threading.Lock()
-        self._ready = select.poll()
+        self._ready, self._listening = select.poll(), threading.Lock()
         if self.setup.outlasts_resets:
             self._ready.register(gate, select.POLLIN)
             self._ready.register(self._channel, select.POLLIN)
@@ -39,11 +39,27 @@ class DriverChannel:
         """Raises `ConnectionLostError` if the worker should end."""
         if not self.setup.outlasts_resets:
             return self._next()
+        with self._listening:
+            return self._receive_through_resets()
+
+    def mend(self) -> None:
+        """Take a new connection that the program has made, while calls keep this worker from `receive`."""
+        if self.setup.outlasts_resets and self._listening.acquire(blocking=False):
+            try:
+                if self._gate.fileno() in dict(self._ready.poll(0)):
+                    self._admit()
+            finally:
+                self._listening.release()
+
+    def _admit(self) -> None:
+        for caller in self._gate.admit():
+            with contextlib.suppress(ConnectionLostError):
+                self._resume(Channel(caller))
+
+    def _receive_through_resets(self) -> RunCalls | Define:
         while True:
             if self._gate.fileno() in dict(self._ready.poll()):
-                for caller in self._gate.admit():
-                    with contextlib.suppress(ConnectionLostError):
-                        self._resume(Channel(caller))
+                self._admit()
                 continue
             try:
                 request = self._next()

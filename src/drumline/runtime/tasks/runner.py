@@ -56,6 +56,7 @@ class Runner:
         self._done: deque[tuple[Outcome, list[ObjectRef[Any]], float]] = deque()
         self._reporting = threading.Lock()
         self._batch_began = 0.0
+        self._has_several = False  # Calls, in the running batch. The last may wait for news of the first.
         self._in_batch: threading.Event | None = None
 
     def run(self, calls: list[TaskSpec]) -> None:
@@ -64,6 +65,7 @@ class Runner:
             self._queue.extend(calls)
             self._batch_began = began = time.monotonic()
         if len(calls) > 1:
+            self._has_several = True
             self._watch_batch()
         function = calls[0].function
         while call := _take(self._queue):
@@ -75,6 +77,7 @@ class Runner:
             now = time.monotonic()
             self._done.append((outcome, refs, now - began))
             began = now
+        self._has_several = False
         self._report()
 
     def _perform(self, call: TaskSpec) -> tuple[Outcome, list[ObjectRef[Any]]]:
@@ -161,8 +164,9 @@ class Runner:
         with contextlib.suppress(ConnectionLostError):
             while in_batch.wait():
                 in_batch.clear()
-                while self._queue or self._done:
+                while self._has_several:
                     time.sleep(SLOW_BATCH_S)
+                    self._channel.mend()
                     self._report(only_if_slow=True)
 
 

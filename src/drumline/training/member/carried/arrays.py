@@ -36,6 +36,11 @@ def memory_of(array: Any) -> Hashable:
     """Equal for a parameter and its entry in a `state_dict`."""
     if isinstance(array, np.ndarray) or not is_dense(array):
         return id(array)
+    if type(array).__name__ == "DTensor":
+        raise NotImplementedError(
+            "FSDP and other uses of DTensor do not work on a gang, whose checkpoints cannot hold shards. "
+            "Use DistributedDataParallel, and gang.table for large embeddings"
+        )
     return array.data_ptr(), array.dtype, array.shape, array.stride()
 
 

@@ -45,17 +45,16 @@ class GradientWeights:
         self._weight = Weight(0, 0)  # In the last averaging.
         self._flushed: set[int] | None = None  # The modules that had that weight, if it was outside a batch.
         self._share: Callable[[], Share | None] = lambda: None
+        self._is_in_piece: Callable[[], bool] = lambda: False
         self._ranks = 1
         self._had_pass = False  # On some rows, since the last averaging.
         self._is_past_first = False  # A batch has begun since such a pass.
         self.windows = 0  # Counts the runs of batches that an averaging has ended.
 
-    def follow(self, share: Callable[[], Share | None], ranks: int) -> None:
+    def follow(self, share: Callable[[], Share | None], ranks: int, is_in_piece: Callable[[], bool]) -> None:
         """`share` gives that of the training batch in hand."""
         self._share, self._ranks, GradientWeights.of_this_member = share, ranks, self
-
-    def leave_shares_to_loop(self) -> None:
-        GradientWeights.of_this_member = None
+        self._is_in_piece = is_in_piece
 
     def add_batch(self, rows: int) -> None:
         self._rows_before, self._pending_rows = self._pending_rows, (self._pending_rows or 0) + rows
@@ -73,6 +72,8 @@ class GradientWeights:
 
     def begin_backward(self) -> bool:
         """Say whether batches' rows may weigh this pass."""
+        if self._is_in_piece():
+            return False
         factor, is_pending = self.factor(), self._pending_rows is not None
         self._had_pass |= bool(factor) and is_pending
         return factor is not None or is_pending
@@ -126,7 +127,7 @@ class GradientWeights:
 
 
 def weigh_slower(weight: Weight, gather: Gather, scales: Scales) -> Weight:
-    """For a module that was left out of some averagings, and so may hold more batches than `weight` counts."""
+    """For a module that was left out of some averagings, and may hold more batches than `weight` counts."""
     counts, divisors, carried = zip(*gather((weight.rows, *scales)), strict=True)
     known = [each for each in divisors if each]
     are_whole = all(math.isclose(each, round(each), rel_tol=1e-5) for each in known)

@@ -35,7 +35,7 @@ class Rows:
             name: Loader(ticket, group.rank, on_node) for name, ticket in launch.spec.tickets.items()
         }
         self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
-        # Some rows of the last share of the data, with their indices. Boosting compares its features with them.
+        # Some rows of the training share, with their indices. Boosting compares its features with them.
         self.sample_of_share: tuple[np.ndarray, Batch] = np.arange(0), {}
 
     def read(

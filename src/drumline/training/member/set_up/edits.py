@@ -23,6 +23,8 @@ class Terms:
     limits: Limits = ()  # A resume may have others, under any name that the loop itself does not read.
     settings: dict[str, Any] = field(default_factory=dict)  # Of a trainer. They count as values of set-up.
     own_limits: Collection[str] = ()  # The names of a trainer's limits, which need no naming either.
+    # Where a trainer's trial on some rows has left its results: each holder's id, and the step from there.
+    trial_results: Collection[tuple[int, Any]] = ()
     bars_edits: str | None = None  # Why no edit can apply, even if it is named.
 
 
@@ -64,7 +66,7 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
         is_named |= is_resized and (resume.takes_all or (old, new) == tuple(map(str, resume.workers)))
         if is_among(name, kept) and not of_code:
             edits.back.append(pair)
-        elif is_among(name, terms.own_limits):
+        elif is_among(name, terms.own_limits) or _lies_in(pair, now, terms.trial_results):
             continue
         elif not (is_named or module_in(pair.path[-1])) and resume.is_no_edit(pair):
             edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
@@ -81,6 +83,14 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
             else:
                 edits.unnamed[name] = "has been edited" if of_code else change
     return edits
+
+
+def place_of(pair: Pair, now: Record) -> tuple[int, Any]:
+    return id(now.objects[(pair.above and pair.above.now) or 0]), pair.path[-1:]
+
+
+def _lies_in(pair: Pair | None, now: Record, places: Collection[tuple[int, Any]]) -> bool:
+    return bool(pair and places and (place_of(pair, now) in places or _lies_in(pair.above, now, places)))
 
 
 def _shown(record: Record, index: int | None) -> str:

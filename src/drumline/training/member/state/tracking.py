@@ -16,6 +16,7 @@ from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
 from drumline.training.member.carried.carrier import Capture, Carrier
 from drumline.training.member.carried.lent_arrays import LentArrays
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
+from drumline.training.member.determinism import compiled_shapes
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.mapped_files import MappedFiles
 from drumline.training.member.files.own_files import OwnFiles
@@ -320,6 +321,7 @@ class Tracker:
             self.files.restore_times(states)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
             self.gradient_weights.restore(states.get("gradient weights"))
+            compiled_shapes.restore(states.get("compiled shapes", {}))
             if self.table_use:
                 self.table_use.restore(saved.touched or {})
 
@@ -412,6 +414,7 @@ class Tracker:
             carried, self.unsaved = capture.pack(rebound, blobs), capture.unsaved
         generators["rows"] = self.rows
         generators["gradient weights"] = self.gradient_weights.state()
+        generators |= {"compiled shapes": compiled_shapes.chosen} if compiled_shapes.chosen else {}
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}
         state = RankState(
             tracked,
