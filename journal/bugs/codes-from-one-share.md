@@ -1,13 +1,15 @@
-# Boosting trains on codes that each rank made from its own share
+# Boosting trained on codes that each rank made from its own share
 
 **Found by** an independent check of the limits that the manual listed (a model).
 
 **How it showed.** `pd.factorize` on each rank's share gave one city several codes, and an error of 45 for 0.04.
 
-**Cause.** The program gives the trainer different numbers for one value, and the trainer sees only the numbers.
+**Cause.** The program gives the trainer different numbers for one value, and the trainer looked only at the numbers.
 
-**Fix.** None is possible from those numbers: they are byte for byte a valid data set with noisy labels, which must train. Refusing ranks
-whose columns relate differently to the label would hit rows that are sorted or not shuffled. Categories that are passed as such
-are compared between the ranks. Watching for `factorize` would miss `np.unique`, a dict and every scaler.
+**Fix.** `gang.share` keeps 1,000 of its rows, and the trainer takes the same rows of the matrix. A feature, label or first gradient is refused if it follows a column without exception on each of two ranks, and has at least 40 exceptions on both together. To follow is to be equal for equal values, or to rise or fall with them. That covers codes, scales, filled means and target encoding, whatever made them. In shuffled rows, a sound feature does so by a chance of about 2^-40. In unshuffled rows it would have to begin anew just where the ranks' shares do, and making it before `dl.train` then gets past the refusal.
 
-**Test.** `test_boosting_notices_codes_that_differ_by_rank` in `tests/training/test_open_bugs.py`, which is expected to fail.
+Refusing shares that hold text was rejected, since a fixed list of categories is sound. Watching for `factorize` would miss `np.unique`, a dict and every scaler.
+
+**What is left.** Rows that the function has filtered or reordered, and numbers that come from several columns, follow no column. They are byte for byte a valid data set with noisy labels, which must train, so no system could refuse them. XGBoost gives a `QuantileDMatrix`'s bins only all at once, so those of over 10 million values on a rank are not compared: the copy could exhaust the memory.
+
+**Test.** `tests/boosting/test_own_codes.py`. What is left is expected to fail in `tests/training/test_open_bugs.py`.

@@ -18,6 +18,6 @@ Two designs were weighed and dropped. Scaling the loss would change plain DDP an
 
 From an uneven batch to the next averaging, it costs a walk of the graph and a second copy of the gradients. With batches of one or two rows, the first backward pass waits until all rows have been made. A run that 0.6.0 began keeps its weights: the same check found that it could not resume otherwise. A loop that scaled each loss by its share of the accumulation's rows must now use plain means.
 
-**Still open.** The gang has one count for all modules. So a module that accumulates while another is averaged in every step gets the last batch's weight. And losses that are added up for one backward pass look like one mean over the joined batches.
+**What it left open** is in [the next fix](debts-went-by-the-gangs-count.md), which replaced the first batch's weight.
 
 **Test.** `test_accumulation_over_uneven_batches` and the tests after it, in `tests/training/test_torch_gradients.py`.
