@@ -8,7 +8,7 @@ import pytest
 
 import drumline as dl
 from tests.training.programs import crash_once_saved
-from tests.training.test_lightning_going_on import line
+from tests.training.test_lightning_going_on import line, train, trainer
 
 pytestmark = [
     pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
@@ -121,3 +121,53 @@ def test_a_wrapper_that_the_loop_made_keeps_its_hook():
             lambda gang, n=epochs: fit(gang, n), dl.range(13), workers=2, name="hook", resume=epochs > 1
         )
     assert len(result.values[0]) == 6 and max(result.values[0]) < 1e-5
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_lightnings_warm_start_does_not_replace_tonights_constants():
+    def fit(gang, mean):
+        import torch
+
+        (module := line()).register_buffer("mean", torch.tensor([1.0, mean]))
+        trainer(gang, 1).fit(module)
+
+    train(lambda gang: fit(gang, 2), name="means")
+    train(lambda gang: fit(gang, 2), init_from="means")
+    with pytest.raises(dl.ResumeError, match=r"would replace the tracked model\.mean"):
+        train(lambda gang: fit(gang, 3), init_from="means")
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_lightnings_warm_start_fills_one_module():
+    def fit(gang, says_which):
+        champion, module = line(), line()
+        if says_which:
+            gang.track(model=module)
+        (fitting := trainer(gang, 1)).validate(champion, verbose=False)
+        fitting.fit(module)
+        return champion.slope.item(), module.slope.item()
+
+    _, first = train(lambda gang: fit(gang, False), name="champion").values[0]
+    with pytest.raises(dl.TaskError, match=r"Call gang.track\(model=...\)"):
+        train(lambda gang: fit(gang, False), init_from="champion")
+    champion, second = train(lambda gang: fit(gang, True), init_from="champion").values[0]
+    assert champion == 0 < first < second
+
+
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_every_rank_gets_a_value_that_one_has_logged():
+    def fit(gang):
+        class Rare(type(line())):
+            def on_train_batch_end(self, *_):
+                if self.current_epoch % 2 != gang.rank:
+                    self.log("rare", self.current_epoch + 1.0, on_step=False, on_epoch=True)
+
+            def on_train_epoch_end(self):
+                told.append(float(self.trainer.callback_metrics.get("rare", 0)))
+
+        told = []
+        trainer(gang, 3).fit(Rare())
+        return told
+
+    result = train(fit)
+    assert [*result.values, result.metrics["rare"].drop_nulls().to_list()] == [[1, 2, 3]] * 3
