@@ -191,3 +191,30 @@ def test_lightning_accumulates_past_an_empty_batch():
         return module.weight.item() / module.wanted
 
     assert dl.train(fit, dl.range(13), workers=2).values[0] == pytest.approx(1, 1e-5)
+
+
+@pytest.mark.parametrize("case", ["masked", "sparse", "sparse under DDP"])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_accumulated_gradients_may_be_masked_or_sparse(case):
+    def fit(gang):
+        import torch
+
+        import drumline.torch as dt
+
+        wrapped = model = torch.nn.Embedding(4, 1, sparse=case != "masked")
+        mask, wanted = torch.arange(4)[:, None] % 2 if case == "masked" else 1, 0
+        if "DDP" in case:
+            dt.init_process_group(gang)
+            (wrapped := torch.nn.parallel.DistributedDataParallel(model)).register_comm_hook(gang, dt.weigh_by_rows)
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(4):
+                with wrapped.no_sync() if "DDP" in case and gang.step < 3 else contextlib.nullcontext():
+                    wrapped(ids := torch.from_numpy(batch["id"] % 4)).mean().backward()
+                if case == "masked":
+                    model.weight.grad *= mask
+                wanted += torch.eye(4)[torch.cat(gang.all_gather(ids))].mean(0)[:, None] * mask
+        if wrapped is model:
+            dt.average_gradients(gang, model)
+        return (model.weight.grad.to_dense() - wanted).abs().max().item()
+
+    assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-6
