@@ -100,3 +100,34 @@ def test_compiled_code_takes_gradients():
         return whole(torch.tensor(3.0)).item(), broken(torch.nn.Parameter(torch.tensor(3.0))).item()
 
     assert dl.train(fit, workers=1).values == [(6, 7)]
+
+
+@pytest.mark.parametrize("way", ["average", "ddp"])
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_compiled_code_averages_gradients(way):
+    def fit(gang):
+        import torch
+
+        import drumline.torch as dt
+
+        model = net = torch.nn.Sequential(torch.nn.Linear(1, 2), torch.nn.BatchNorm1d(2))
+        if way == "ddp":
+            dt.init_process_group(gang)
+            (model := torch.nn.parallel.DistributedDataParallel(net)).register_comm_hook(gang, dt.weigh_by_rows)
+            model = torch.compile(model, backend="aot_eager")
+
+        def step(x):
+            (model(x) * x).mean().backward()
+            if way == "average":
+                dt.average_gradients(gang, net)
+
+        run = step if way == "ddp" else torch.compile(step, backend="aot_eager")
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(4):
+                crash_once_saved(gang, f"whole-{way}", 2)
+                net.zero_grad()
+                run(ids := torch.from_numpy(batch["id"].astype("float32"))[:, None])
+        return (net[1].bias.grad.sum() / torch.cat(gang.all_gather(ids)).mean()).item()
+
+    result = dl.train(fit, dl.range(13), workers=2, checkpoint_every=2, name=f"whole-{way}")
+    assert (result.generations, result.values) == (2, pytest.approx([1, 1]))
