@@ -194,7 +194,6 @@ def test_lightning_accumulates_past_an_empty_batch():
 
 
 @pytest.mark.parametrize("case", ["masked", "sparse", "sparse under DDP"])
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_accumulated_gradients_may_be_masked_or_sparse(case):
     def fit(gang):
         import torch
@@ -205,7 +204,9 @@ def test_accumulated_gradients_may_be_masked_or_sparse(case):
         mask, wanted = torch.arange(4)[:, None] % 2 if case == "masked" else 1, 0
         if "DDP" in case:
             dt.init_process_group(gang)
-            (wrapped := torch.nn.parallel.DistributedDataParallel(model)).register_comm_hook(gang, dt.weigh_by_rows)
+            (wrapped := torch.nn.parallel.DistributedDataParallel(model)).register_comm_hook(
+                gang, dt.weigh_by_rows
+            )
         for epoch in gang.epochs(2):
             for batch in epoch.batches(4):
                 with wrapped.no_sync() if "DDP" in case and gang.step < 3 else contextlib.nullcontext():

@@ -103,7 +103,6 @@ def test_compiled_code_takes_gradients():
 
 
 @pytest.mark.parametrize("way", ["average", "ddp"])
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_compiled_code_averages_gradients(way):
     def fit(gang):
         import torch
@@ -113,13 +112,16 @@ def test_compiled_code_averages_gradients(way):
         model = net = torch.nn.Sequential(torch.nn.Linear(1, 2), torch.nn.BatchNorm1d(2))
         if way == "ddp":
             dt.init_process_group(gang)
-            (model := torch.nn.parallel.DistributedDataParallel(net)).register_comm_hook(gang, dt.weigh_by_rows)
+            (model := torch.nn.parallel.DistributedDataParallel(net)).register_comm_hook(
+                gang, dt.weigh_by_rows
+            )
             model = torch.compile(model, backend="aot_eager")
 
         def step(x):
             (model(x) * x).mean().backward()
             if way == "average":
                 dt.average_gradients(gang, net)
+                gang.report(total=gang.all_reduce(x.sum(0).numpy())[0])
 
         run = step if way == "ddp" else torch.compile(step, backend="aot_eager")
         for epoch in gang.epochs(2):

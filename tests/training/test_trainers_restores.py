@@ -123,7 +123,6 @@ def test_a_wrapper_that_the_loop_made_keeps_its_hook():
     assert len(result.values[0]) == 6 and max(result.values[0]) < 1e-5
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_lightnings_warm_start_does_not_replace_tonights_constants():
     def fit(gang, mean):
         import torch
@@ -137,7 +136,6 @@ def test_lightnings_warm_start_does_not_replace_tonights_constants():
         train(lambda gang: fit(gang, 3), init_from="means")
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_lightnings_warm_start_fills_one_module():
     def fit(gang, says_which):
         champion, module = line(), line()
@@ -154,7 +152,6 @@ def test_lightnings_warm_start_fills_one_module():
     assert champion == 0 < first < second
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_every_rank_gets_a_value_that_one_has_logged():
     def fit(gang):
         class Rare(type(line())):

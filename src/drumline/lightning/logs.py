@@ -7,7 +7,7 @@ from functools import reduce
 from typing import Any
 
 import torch
-from lightning.pytorch.trainer.connectors.logger_connector.result import _ResultCollection
+from lightning.pytorch.trainer.connectors.logger_connector.result import _ResultCollection, _ResultMetric
 
 from drumline.training.member.handle import Gang
 
@@ -37,6 +37,13 @@ def join_epoch(gang: Gang, results: _ResultCollection) -> None:
     """
     metrics = {key: each for key, each in _of_epoch(results).items() if not each.meta.sync.rank_zero_only}
     gathered = gang.all_gather({key: _totals(metric) for key, metric in metrics.items()})
+    if any(theirs.keys() != metrics.keys() for theirs in gathered):
+        rare = {
+            key: each.meta for key, each in metrics.items() if not all(key in theirs for theirs in gathered)
+        }
+        for theirs in gang.all_gather(rare):
+            for key in [key for key in theirs if key not in metrics]:
+                results[key] = metrics[key] = _ResultMetric(theirs[key], is_tensor=True)
     for key, metric in metrics.items():
         parts, meta = [theirs[key] for theirs in gathered if key in theirs], metric.meta
         join = meta.reduce_fx if meta.is_max_reduction or meta.is_min_reduction else torch.add

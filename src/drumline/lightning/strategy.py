@@ -12,6 +12,8 @@ from drumline.lightning.logs import batch_rows
 from drumline.torch import average_gradients, weigh_by_rows
 from drumline.training.member.handle import Gang
 
+_filled: dict[Gang, torch.nn.Module] = {}  # By `init_from`.
+
 
 class _Strategy(DDPStrategy):
     def __init__(self, gang: Gang, ddp: dict[str, Any]) -> None:
@@ -20,7 +22,17 @@ class _Strategy(DDPStrategy):
         self._frozen: list[torch.nn.Parameter] = []
 
     def warm_start(self, module: torch.nn.Module) -> None:
-        self._gang._steps.guarded(self._gang._tracker.fill_ahead, "model", module)
+        tracker = self._gang._tracker
+        if (
+            tracker.initial
+            and "model" not in tracker.objects
+            and _filled.setdefault(self._gang, module) is not module
+        ):
+            raise ValueError(
+                "init_from has filled the module that was scored first, and this is another. Call "
+                "gang.track(model=...) on the one that it should fill, before you score any"
+            )
+        self._gang._steps.guarded(tracker.fill_ahead, "model", module)
 
     def setup(self, trainer: Any) -> None:
         """The module is built by now. Just before this, Lightning would restore a `ckpt_path`."""

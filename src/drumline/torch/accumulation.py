@@ -32,6 +32,7 @@ class Debt(SimpleNamespace):
 
     amount: Tensor | None  # None if it is unknown.
     norm: float  # Of the gradient, after its last pass.
+    left: Tensor | None = None  # A copy of it then, if it was dense.
     carried: float | None  # As in `Scales`.
     # Since `autograd.grad` returned: the gradient before, its result, and that batch's factor.
     handed_out: tuple[Tensor, Tensor, float] | None = None
@@ -88,7 +89,8 @@ def settle(parameter: Tensor, gradient: Tensor | None, weight: Weight) -> None:
                 "them. To weigh that takes a second pass, which this model does not allow. Call backward "
                 "for each batch"
             )
-        gradient.detach().add_(amount)
+        with torch.no_grad():
+            gradient.add_(amount)
     vars(parameter).pop(_DEBT, None)
 
 
@@ -114,7 +116,7 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
             hook.remove()
     for parameter in own.values():
         if debt := vars(parameter).get(_DEBT):
-            debt.norm = _norm(parameter.grad)
+            _note(debt, parameter.grad)
 
 
 def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
@@ -125,9 +127,12 @@ def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable
     for parameter, result in pairs:
         if _follow(parameter) or timeline.factor != 1:
             _owe(parameter, zeros := torch.zeros_like(parameter), None)
-            before = zeros if parameter.grad is None else parameter.grad.detach().to_dense().clone()
-            vars(parameter)[_DEBT].norm = _norm(before)
-            vars(parameter)[_DEBT].handed_out = before, result.detach().clone(), timeline.factor
+            debt = _note(vars(parameter)[_DEBT], parameter.grad)
+            debt.handed_out = (
+                zeros if debt.left is None else debt.left,
+                result.detach().clone(),
+                timeline.factor,
+            )
 
 
 def _is_plain(parameter: Any, result: Any) -> bool:
@@ -160,7 +165,7 @@ def _sum(one: Tensor, other: Tensor) -> Tensor:
 
 
 def _follow(parameter: Tensor) -> float:
-    """Scale its debt as the loop has scaled its gradient, and return that ratio. With 0, it has no debt."""
+    """Mask and scale its debt as the loop has its gradient. Return that scale, or 0 without a debt."""
     if id(parameter) in _hooked:  # DDP averages within the pass.
         return _DEBT in vars(parameter)
     if not (debt := vars(parameter).pop(_DEBT, None)):
@@ -169,11 +174,24 @@ def _follow(parameter: Tensor) -> float:
         debt = Debt(amount=debt[0], norm=debt[1], carried=None)
     if debt.handed_out:
         debt = _after_adding_by_hand(debt, parameter.grad)
-    ratio: float = (norm := _norm(parameter.grad)) / debt.norm if 0 < debt.norm < math.inf else 0
+    gradient, amount, before = parameter.grad, debt.amount, debt.norm
+    if gradient is None or not (now := _norm(gradient)):
+        return 0
+    if now != before and debt.left is not None and amount is not None and gradient.layout == torch.strided:
+        amount, before = amount.to_dense().where(gradient != 0, 0), _norm(debt.left[gradient != 0])
+    ratio = now / before if 0 < before < math.inf else 0
     if ratio:
-        amount = debt.amount if ratio == 1 or debt.amount is None else debt.amount * ratio
-        vars(parameter)[_DEBT] = Debt(amount=amount, norm=norm, carried=debt.carried)
+        amount = amount if ratio == 1 or amount is None else amount * ratio
+        vars(parameter)[_DEBT] = _note(Debt(amount=amount, carried=debt.carried), gradient)
     return ratio
+
+
+def _note(debt: Debt, gradient: Tensor | None) -> Debt:
+    debt.norm = _norm(gradient)
+    debt.left = (
+        gradient.detach().clone() if gradient is not None and gradient.layout == torch.strided else None
+    )
+    return debt
 
 
 def _after_adding_by_hand(debt: Debt, gradient: Tensor | None) -> Debt:

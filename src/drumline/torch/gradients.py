@@ -8,6 +8,7 @@ from weakref import WeakSet, WeakValueDictionary
 import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import GradBucket
+from torch._compile import _disable_dynamo
 from torch._prims_common import is_non_overlapping_and_dense_or_false
 
 from drumline.torch.accumulation import has_debts, scales_of, settle
@@ -28,6 +29,7 @@ _WINDOW = "_averaged_in"  # As a module's attribute, it is carried across a rest
 _slower: dict[int, Weight] = {}  # By wrappers' ids: a weight of their own, for their later buckets.
 
 
+@_disable_dynamo
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     """Replace each gradient by its mean over the gang, weighted by each rank's rows since the last call.
 

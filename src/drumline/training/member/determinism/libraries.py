@@ -18,6 +18,8 @@ def make_libraries_repeat(is_deterministic: bool, began_in: int, is_in_piece: Ca
         if is_deterministic:
             on_import("torch._dynamo", _compile_each_shape)
             on_import("torch._dynamo", lambda dynamo: limit_shapes(dynamo, is_in_piece))
+    # The compiler fails within Drumline's own code, such as a collective call in a compiled step.
+    on_import("torch._dynamo", lambda dynamo: dynamo.trace_rules.add("drumline"))
     # TorchScript would rewrite a function after its first calls, and its gradients would round otherwise.
     on_import("torch", lambda torch: torch.jit.set_fusion_strategy([]))
     # If two threads make MKL's first vector call together, one may get other bits.

@@ -151,8 +151,7 @@ class Tracker:
                 self.carrier.late[name] = obj
             self._follow(name, obj)
             if name in new and not (self._has_looped or at_once):
-                self._given[name] = warm_start.given_to(obj)
-                self._figures[name] = warm_start.digests_of_figures(obj)
+                self._note_constants(name, obj)
             if not self._has_looped:
                 self._note_shapes(name, dict(arrays_in(in_place.state_of(obj))))
                 if self.sees_tracked_early:
@@ -160,14 +159,9 @@ class Tracker:
         if initial := self.initial:
             kept = unpack(initial.anchors, initial.blobs)
             new = [name for name in new if name not in self._filled]
-            set_up = unpack(initial.set_up, initial.blobs) if initial.set_up else {}
-            given, figures = set_up.get("given", {}), set_up.get("figures", {})
             self._rates.note(objects[name] for name in new)
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
-                if name in given and name in self._given:
-                    warm_start.check_figures(name, state, given[name], self._given[name], initial.run)
-                if name in figures and name in self._figures:
-                    warm_start.check_arrays(name, state, figures[name], self._figures[name], initial.run)
+                self._check_constants(name, state, initial)
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
             if self.began_in >= 4:
                 self._rates.settle(self.objects.values())
@@ -181,11 +175,24 @@ class Tracker:
             if self._first_set_up and not (self._has_looped or at_once):
                 self._first_set_up.note(name, obj)
 
+    def _note_constants(self, name: str, obj: object) -> None:
+        self._given[name], self._figures[name] = warm_start.given_to(obj), warm_start.digests_of_figures(obj)
+
+    def _check_constants(self, name: str, state: Any, initial: InitialState) -> None:
+        set_up = unpack(initial.set_up, initial.blobs) if initial.set_up else {}
+        given, figures = set_up.get("given", {}), set_up.get("figures", {})
+        if name in given and name in self._given:
+            warm_start.check_figures(name, state, given[name], self._given[name], initial.run)
+        if name in figures and name in self._figures:
+            warm_start.check_arrays(name, state, figures[name], self._figures[name], initial.run)
+
     def fill_ahead(self, name: str, module: Any) -> None:
         """Give a PyTorch module that is still being built, and tracked later, what `init_from` has for it."""
         if not self.initial or name in self.objects:
             return
         saved = warm_start.initial_states([name], self.objects | {name: module}, self.initial)[name]
+        self._note_constants(name, module)
+        self._check_constants(name, saved, self.initial)
         shapes = {key: warm_start.shape_of(each) for key, each in module.state_dict().items()}
         misfits = [key for key, each in saved.items() if shapes.get(key, False) != warm_start.shape_of(each)]
         for key in misfits:
