@@ -1,12 +1,9 @@
 """Loops, stamps and cleared folders in a program that starts again lose no row and double none."""
 
-import time
 
 import polars as pl
 import pytest
 
-from drumline.runtime.reruns import fresh
-from drumline.runtime.reruns.places import current_place
 from tests.training.restarting import PRELUDE, answer_of
 from tests.training.test_passed_runs import GROWN, LISTING
 
@@ -124,11 +121,10 @@ pl.set_random_seed(1); assert dl.once("draw", draw) == plain
 
 
 @open_bug("a time from an argument passes for a reading of the clock, but only in the first attempt")
-def test_a_start_time_from_an_argument_names_one_round_in_every_attempt(monkeypatch):
-    def round_in_a_process_of(age_s):
-        monkeypatch.setattr(fresh, "_age_s", lambda: age_s)
-        for name in [given]:  # noqa: B007
-            return current_place().round
-
-    given = f"small-{time.time() - 600:.0f}"
-    assert not round_in_a_process_of(3600).is_surely_not(round_in_a_process_of(1))
+def test_the_jobs_start_time_names_one_round_in_every_attempt(cluster):
+    program = """began = dl.once("began", time.time)
+for name in [f"small-{int(began)}"]:
+    # To the next attempt, that second is then no reading of its own.
+    answer(*train_and_lose_machine(dl.range(100), name=name, before_loss=lambda: time.sleep(2)))
+"""
+    assert answer_of(cluster, program) == [4, 4950]

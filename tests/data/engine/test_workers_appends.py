@@ -19,6 +19,15 @@ def fit(gang):
 
 dl.train(fit, dl.range(3), workers=1, checkpoint_every=1000)
 """,
+    "a step that the clock chose": """
+def fit(gang):
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            gang.step == 2 - has_died() and add(rows(1))
+        die_once()
+
+dl.train(fit, dl.range(3), workers=1, checkpoint_every=1000)
+""",
     "an actor's constructor": """
 @dl.remote(max_restarts=1, max_retries=1)
 class Writer:

@@ -1,0 +1,36 @@
+"""One round of a loop replaces another's rows only if those are not the last copy of deleted input."""
+
+import pytest
+
+from tests.data.engine.test_arrivals import parquet
+from tests.data.engine.test_backfills import arrive, rows_in
+from tests.data.engine.test_open_restart_bugs import is_refused
+from tests.data.engine.test_replaced_writers import submit
+from tests.data.engine.test_stopped_programs import STEPS, run
+
+
+@pytest.mark.parametrize("is_deleted", [pytest.param(True, marks=pytest.mark.xfail(strict=True)), False])
+def test_input_on_s3_is_looked_for(shared_cluster, s3_store, tmp_path, is_deleted):
+    program = f"""{STEPS}S3 = {s3_store.options()!r}
+for files in [[f"s3://bucket/in/{{os.environ['DRUMLINE_ATTEMPT']}}.parquet"]]:
+    write(dl.read_parquet(files, storage_options=S3), "out"), point("written")
+"""
+    for number in 0, 1:
+        if is_deleted:
+            s3_store.objects.clear()
+        s3_store.objects[f"in/{number}.parquet"] = parquet(number)
+        options = [f"--key={tmp_path.name}"]
+        job = submit(shared_cluster, program, tmp_path, "retry", "written", options=options, check=False)
+    assert rows_in(tmp_path) == [0 if is_deleted else 1]
+    assert is_refused(job) if is_deleted else not job.returncode
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_stage_is_used_again_once_its_rows_are_in_the_table(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1], b=[2], c=[3])
+    program = """
+for file in sorted(HERE.glob("in/*")):
+    write(dl.read_parquet(file), "stage"), append(read("stage"), "out"), file.unlink(), point("taken")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "taken")
+    assert not job.returncode and rows_in(tmp_path) == [1, 2, 3], job.output
