@@ -1,6 +1,5 @@
 """Loops, stamps and cleared folders in a program that starts again lose no row and double none."""
 
-
 import polars as pl
 import pytest
 
@@ -33,7 +32,8 @@ dl.train(fit, dl.range(100), workers=1, name="model")
 dl.once("score", lambda: dl.range(100).write_parquet(top / "model/scores"))
 lose_machine(), answer((top / "model/weights").read_text())
 """
-    assert answer_of(cluster, program) == ["4950.0"]
+    assert "would delete or move" in submit(cluster, program).output
+    assert (cluster.work / "model/weights").read_text() == "4950.0"
     assert ids_in(cluster.work / "model") == list(range(100))
 
 

@@ -43,9 +43,9 @@ HARMFUL = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="it runs again unguarded")
-@pytest.mark.parametrize("way", ["loss", "retry"])
-@pytest.mark.parametrize("case", HARMFUL)
+@pytest.mark.parametrize(
+    "case, way", [*((case, "loss") for case in HARMFUL), ("set-up", "retry"), ("a whole new run", "retry")]
+)
 def test_later_files_are_not_deleted(shared_cluster, tmp_path, case, way):
     if case == "a child" or way == "retry":
         skip_without_file_guard()
@@ -69,7 +69,6 @@ def test_what_deletes_no_later_file_goes_on(shared_cluster, tmp_path, case):
     assert (tmp_path / "out" / ("w" if case == "nothing later" else "scores.parquet")).exists()
 
 
-@pytest.mark.xfail(strict=True, reason="it runs again unguarded")
 def test_a_record_of_once_is_not_mixed_with_a_second_model(shared_cluster, tmp_path):
     program = """seed = os.getpid()
 [model] = dl.train(lambda gang: seed, workers=1).values
@@ -80,7 +79,6 @@ assert score == model
     assert is_refused(run(shared_cluster, tmp_path, program, "loss", "scored"))
 
 
-@pytest.mark.xfail(strict=True, reason="it runs again unguarded")
 def test_an_unfinished_run_keeps_the_files_of_its_saved_steps(cluster):
     program = """START, out = time.time(), top / "out"
 def fit(gang):

@@ -44,7 +44,6 @@ dl.get(load.remote(uuid.uuid4().hex)), point("written")
     assert rows_in(tmp_path) == [1]
 
 
-@open_bug("the trial of its first steps runs its set-up")
 def test_a_finished_run_does_not_clear_its_folder_again(shared_cluster, tmp_path):
     program = """import shutil
 START = time.time()

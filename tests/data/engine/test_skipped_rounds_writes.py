@@ -21,6 +21,7 @@ for files in [[f"s3://bucket/in/{{os.environ['DRUMLINE_ATTEMPT']}}.parquet"]]:
         s3_store.objects[f"in/{number}.parquet"] = parquet(number)
         options = [f"--key={tmp_path.name}"]
         job = submit(shared_cluster, program, tmp_path, "retry", "written", options=options, check=False)
+        print(job.output)
     assert rows_in(tmp_path) == [0 if is_deleted else 1]
     assert is_refused(job) if is_deleted else not job.returncode
 

@@ -1,6 +1,7 @@
 """In a worker of a submitted job: tells the program which files and variables the user's code uses."""
 
 import contextlib
+import errno
 import marshal
 import os
 import pickle
@@ -114,6 +115,8 @@ class FileWatch:
                 self.report()
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("os.remove", "os.rename") and not self._socket:
+            self._judge_removal(os.fsdecode(arguments[0]), arguments[1 + (event == "os.rename")])
         if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
             self.ignore(os.fsdecode(arguments[0]))
         elif event in ("os.system", "os.posix_spawn", "subprocess.Popen"):
@@ -148,6 +151,11 @@ class FileWatch:
             self._is_judging = False
         if self._files.events or self._files.unchanged:
             os.write(self._rope, b".")
+
+    def _judge_removal(self, name: str, folder: int) -> None:
+        above = os.readlink(f"/proc/self/fd/{folder}") if folder >= 0 else ""
+        if self._files.spares(os.path.abspath(os.path.join(above, name))):
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), name)
 
     def _on_test(self, path: str) -> None:
         tested = self._tested

@@ -26,6 +26,7 @@ MOST_KEPT_BYTES = 64 << 10  # Of a file's content before its first write.
 MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
 READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED, CHILD = range(11)
 EFFECT = 11  # A query's function has written a file, or used a cache, a server, an actor or a child.
+SPARED = 12  # A trial has tried to delete or move a file that must stay.
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
@@ -40,6 +41,7 @@ Event = tuple[int, str, bytes | None]
 Leftover = tuple[Stamp, bytes | None, str, tuple[Stamp, float, float] | None]
 ANY_FILE = "?"  # With a run's id, in a leftover's path: any that the run wrote too late to report.
 LATER_FILE = "!"  # As a leftover's path: any that changed between its times, whoever wrote it.
+SPARED_FILE = "#"  # Likewise, any that may not be removed. Before a real path, it exempts that one.
 
 
 def stamp_of(path: str) -> Stamp:
@@ -126,6 +128,7 @@ class Files:
         self._leftovers, self._read, self._written = dict(leftovers), set[str](), set[str]()
         self._lives = [each[3][1:] for path, each in leftovers.items() if path[0] == ANY_FILE and each[3]]
         self._later = [each[3][1:] for path, each in leftovers.items() if path == LATER_FILE and each[3]]
+        self._spared = leftovers[SPARED_FILE][3] if SPARED_FILE in leftovers else None
         self._has_child = False
         self._tested: set[str] = set()
         if self._has_ring:
@@ -235,7 +238,23 @@ class Files:
             del self.unchanged[path]
             self._add(self._written, WRITTEN if stamp else CREATED, path, content)
 
+    def spares(self, name: str) -> bool:
+        """Whether that file or folder must stay where it is."""
+        if not self._spared or not (top := self.path_of(name)) or os.path.islink(top):
+            return False
+        _, since, until = self._spared
+        below = (os.path.join(folder, each) for folder, _, names in os.walk(top) for each in names)
+        for path in itertools.chain([top], below):
+            is_own = path in self._written or path in self.unchanged
+            is_exempt = is_own or SPARED_FILE + os.path.realpath(path) in self._leftovers
+            if not is_exempt and max(0, since) < int(version_of(path) or 0) / 1e9 < until:
+                self.events.append((SPARED, path, None))
+                return True
+        return False
+
     def _on_removal(self, name: str) -> int:
+        if self.spares(name):
+            return errno.EACCES
         if path := self.path_of(name):
             self._on_effect()
             self.unchanged.pop(path, None)

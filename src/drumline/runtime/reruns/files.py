@@ -48,6 +48,10 @@ def beside(name: str, label: str) -> str:
     return os.path.join(folder, f".{base}.{label}")
 
 
+def is_small(name: str) -> bool:
+    return os.path.isfile(path := path_of(name)) and os.path.getsize(path) <= SMALL_BYTES
+
+
 def digest(name: str) -> str:
     folder, base = os.path.split(path := path_of(name))
     if base.startswith("*"):

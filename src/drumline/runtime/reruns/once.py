@@ -110,6 +110,11 @@ def recorded_results(log: JobLog) -> dict[str, bytes]:
     return {key: note.result for key, (_, note) in _notes_by_key(log).items()}
 
 
+def recorded_after(log: JobLog, index: int) -> list[str]:
+    """The keys that earlier attempts recorded after that call had begun."""
+    return [key for key, (at, _) in _notes_by_key(log).items() if at > index]
+
+
 @functools.cache
 def _notes_by_key(log: JobLog) -> dict[str, tuple[int, OnceNote]]:
     return {note.key: (call.index, note) for call, note in log.notes(OnceNote)}

@@ -9,6 +9,7 @@ import glob
 import hashlib
 import os
 import shutil
+import tempfile
 from collections.abc import Iterable, Iterator, Mapping
 
 from drumline.errors import ResumeError
@@ -38,16 +39,20 @@ class Shelf:
 
     @contextlib.contextmanager
     def copying(self, names: Iterable[str]) -> Iterator[dict[str, str]]:
-        """Gives the path of each file's copy. Those that are still there at the end are removed."""
-        copies = {name: files.beside(name, f"{self._label}.copy") for name in names}
-        try:
-            for name, copy in copies.items():
-                shutil.copy2(files.path_of(name), copy)
-            yield copies
-        finally:
-            for copy in copies.values():
-                with contextlib.suppress(FileNotFoundError):
-                    os.unlink(copy)
+        """Gives the path of each file's copy. A small one's lies elsewhere, so its folder may be cleared."""
+        with tempfile.TemporaryDirectory(prefix="drumline-") as apart:
+            copies = {
+                name: f"{apart}/{at}" if files.is_small(name) else files.beside(name, f"{self._label}.copy")
+                for at, name in enumerate(names)
+            }
+            try:
+                for name, copy in copies.items():
+                    shutil.copy2(files.path_of(name), copy)
+                yield copies
+            finally:
+                for copy in copies.values():
+                    with contextlib.suppress(FileNotFoundError):
+                        os.unlink(copy)
 
     @contextlib.contextmanager
     def restoring(self, names: Iterable[str]) -> Iterator[None]:
@@ -56,9 +61,13 @@ class Shelf:
             try:
                 yield
             finally:
-                for name, copy in copies.items():
-                    if files.digest(name) != files.digest(copy):
-                        shutil.move(copy, os.path.realpath(files.path_of(name)))
+                self.restore(copies)
+
+    def restore(self, copies: Mapping[str, str]) -> None:
+        for name, copy in copies.items():
+            if files.digest(name) != files.digest(copy):
+                os.makedirs(os.path.dirname(path := os.path.realpath(files.path_of(name))), exist_ok=True)
+                os.replace(shutil.move(copy, files.beside(path, f"{self._label}.back")), path)
 
     def put_back(self, digests: Mapping[str, str]) -> None:
         """The program has come to the step that left these contents. An unfinished run has no digests."""

@@ -69,6 +69,7 @@ class Watch:
         self.contents: dict[str, bytes] = {}  # Of small outputs, from before their first write.
         self.loads = dict(earlier.loads)
         self.barred = ""  # A replaced run's file that a worker has tried to read.
+        self.spared = ""  # A file that a trial has tried to delete or move.
         self.has_effect = False
         self.lock = threading.RLock()
         self._log, self._earlier, self._is_partial = log, earlier, earlier.is_partial
@@ -117,6 +118,8 @@ class Watch:
             self._foreign.update([name] * (not is_sent(name)))
         if kind == file_watcher.BARRED:
             self.barred = name
+        elif kind == file_watcher.SPARED:
+            self.spared = name
         elif kind == file_watcher.EFFECT:
             self.has_effect = True
         elif kind == file_watcher.CHILD:

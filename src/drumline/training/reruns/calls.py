@@ -28,7 +28,7 @@ from drumline.protocol.control_messages import FailRun, GetRun
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns import advice, files, sealing
 from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
-from drumline.runtime.reruns.job_log import JobLog, job_log_of
+from drumline.runtime.reruns.job_log import JobLog, job_log_of, unlogged_index
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
@@ -42,9 +42,8 @@ from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 from drumline.training.repeats import SUMMARISED_STEPS, Differs, Same, StepRecord
 from drumline.training.reruns import values
-from drumline.training.reruns.later_files import keeping_later_files
-from drumline.training.reruns.leftovers import leftovers_of
-from drumline.training.reruns.matching import Match, Matcher
+from drumline.training.reruns.leftovers import leftovers_of, removable, sparing
+from drumline.training.reruns.matching import WITHOUT_THE_RUN, Match, Matcher
 from drumline.training.reruns.notes import Call, CallNote, UsesNote
 from drumline.training.reruns.running import coordinate
 from drumline.training.reruns.stored import Stored, stored_runs_of
@@ -115,13 +114,14 @@ class _Call:
 
     def _take(self, match: Match) -> FinishedRun:
         stored, entry = match.stored, self._matcher.entry_of(match.stored) or self._here
+        was_retried = stored.precedes_retry
         if self._has_written_a_label(match, stored.call.run or ""):
             raise OtherRunError
         if stored.is_open:
             finished = self._go_on(match, entry)
         else:
             if match.difference:
-                self._session.run(self._check_first_steps(stored, match.form.spec, None))
+                self._session.run(self._check_first_steps(match, match.form.spec, None))
             self._come_to(stored, entry)
             with self._ending(stored, entry):
                 call = TrainCall(stored.call.index, ended_run=stored.call.run)
@@ -132,6 +132,8 @@ class _Call:
             self._matcher.note_difference(match)
         elif self._has_left_its_files(match, finished.artifact.owner):
             return finished
+        if match.difference or not was_retried:
+            self._matcher.check_is_not_built_on(stored)
         self._runs.present.remove(stored)
         with self._names.lock:
             self._matcher.line.give_up(entry)
@@ -176,28 +178,40 @@ class _Call:
             async def confirm(inputs: Inputs) -> None:
                 if match.difference:
                     with using(present_variables):
-                        await self._check_first_steps(stored, present, inputs)
+                        await self._check_first_steps(match, present, inputs)
                 await asyncio.to_thread(self._come_to, stored, entry)
 
             rows = stored.note.rows if isinstance(stored.note, CallNote) else stored.note
             is_copy = not is_same_version(rows.versions, match.form.versions, False)
             return self._train(stored, entry, spec, confirm, self._leftovers_in(entry, stored), is_copy)
 
-    async def _check_first_steps(self, stored: Stored, spec: TrainSpec, inputs: Inputs | None) -> None:
+    async def _check_first_steps(self, match: Match, spec: TrainSpec, inputs: Inputs | None) -> None:
         """A new time or id may be a label, or a seed that the program goes on to use with the model."""
+        stored = match.stored
         first = {note.run: note for _, note in self._log.notes(FirstStepsNote)}.get(stored.call.index)
         self._tried_at, stack = time.time() - files.TICK_S, contextlib.ExitStack()
         await asyncio.to_thread(stack.enter_context, shelf_of(self._log).restoring(stored.uses.outputs))
+        spared = await asyncio.to_thread(sparing, stored, 0, time.time())
+        call = TrainCall(0, watched_as=(index := unlogged_index()), leftovers=spared)
         try:
-            if not stored.is_open and stored.note.ended_at:
-                later = keeping_later_files(stored.uses.outputs, stored.note.ended_at)
-                await asyncio.to_thread(stack.enter_context, later)
-            verdict = await repeat_first_steps(self._session, spec, first, inputs)
+            with watching(self._log, Watch(self._log), False, index) as used:
+                verdict = await repeat_first_steps(self._session, spec, first, call, inputs)
         finally:
             await asyncio.to_thread(stack.close)
         is_old = not isinstance(stored.note, CallNote)
         if isinstance(verdict, Differs) or not (is_old or isinstance(verdict, Same)):
+            if used.spared and not stored.is_open:
+                raise self._refusal_to_delete(match, used.spared)
             raise OtherRunError
+
+    def _refusal_to_delete(self, match: Match, name: str) -> ResumeError:
+        """A whole new run would delete what its trial could not."""
+        self._matcher.note_difference(match)
+        return ResumeError(
+            f"the program was started again, and the function of the finished run {match.stored.call.run} "
+            f"has to run again, but would delete or move {name}. That was left in place. "
+            f"{advice.keep_values(*self._matcher.changed)}. {WITHOUT_THE_RUN}"
+        )
 
     def _has_left_its_files(self, match: Match, run: str) -> bool:
         """The code below the loop runs with the present values if the program will look for what it leaves.
@@ -251,15 +265,20 @@ class _Call:
         leftovers: dict[str, Leftover] = {
             path: (*each[:3], None) for path, each in self._leftovers(stored).items() if each[1] is not None
         }
-        with shelf_of(log).copying(small | (stored.uses.updated & set(intact))) as copies:
+        leftovers |= sparing(stored, stored.note.ended_at - files.TICK_S, self._call.interval.start)
+        kept = small | (stored.uses.updated & set(intact))
+        with shelf_of(log).copying({*kept, *removable(stored)}) as copies:
             with watching(log, Watch(log, stored.uses), False, stored.call.index) as used:
                 watched = TrainCall(0, watched_as=stored.call.index, leftovers=leftovers)
                 is_same = self._session.run(repeat_end(self._session, match.form.spec, run, watched))
-            for name in used.uses().updated & copies.keys():
+            if used.spared and not is_same:
+                shelf_of(log).restore(copies)
+                raise self._refusal_to_delete(match, used.spared)
+            for name in used.uses().updated & kept:
                 path = os.path.realpath(files.path_of(name))
                 is_small = name in small and _is_small(path)
                 if not (is_small and values.renamed(_text_of(copies[name]), pairs) == _text_of(path)):
-                    shutil.move(copies[name], path)
+                    shelf_of(log).restore({name: copies[name]})
         return is_same
 
     def _is_a_later_steps(self, name: str, stored: Stored) -> bool:
@@ -283,6 +302,8 @@ class _Call:
             self._end_runs_to_resume()
         elif passed := next(filter(self._is_saved, matcher.unfinished()), None):
             raise self._refusal_to_pass(passed)
+        else:
+            matcher.check_is_not_built_on()
         matcher.check_inputs()
         check_read(log.session, call.present.spec.plans.values())
         with self._names.lock:

@@ -3,7 +3,7 @@
 import os
 
 from drumline.runtime.reruns import files
-from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, Leftover, stamp_of
+from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, SPARED_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.tries import end_after
 from drumline.training.reruns.notes import CallNote
@@ -50,6 +50,17 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
         )
         found[f"{ANY_FILE}{old.call.run}"] = None, None, "", (None, began, last)
     return found
+
+
+def removable(run: Stored) -> list[str]:
+    """Those of its own files that a trial may remove, since their copies lie elsewhere."""
+    return sorted(filter(files.is_small, run.uses.outputs))[:_MOST_LEFTOVERS]
+
+
+def sparing(run: Stored, since: float, until: float) -> dict[str, Leftover]:
+    """For a trial of that run, which may remove no other file from between those times."""
+    own = (os.path.realpath(files.path_of(name)) for name in removable(run))
+    return dict.fromkeys((SPARED_FILE + path for path in ["", *own]), (None, None, "", (None, since, until)))
 
 
 def _paths_in(names: list[str], left_out: set[str]) -> list[str]:

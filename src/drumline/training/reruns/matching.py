@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import files, fresh, other_disks, sealing
+from drumline.runtime.reruns import advice, files, fresh, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.once import recorded_after
 from drumline.runtime.reruns.places import constants
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
@@ -24,6 +25,7 @@ from drumline.training.reruns.stored import Stored, stored_runs_of
 from drumline.training.reruns.values import Difference, renamed
 
 KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'
+WITHOUT_THE_RUN = "To go on now, retry with dl.load_checkpoint in place of that call, or use a new key"
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,7 @@ class Matcher:
         self.gone = gone_forerunners(log, call, here)
         self.changed: list[str] = []  # The variables in which it differs from that run.
         self._passed: list[Stored] = []  # Unfinished ones from which it differs only in a value.
+        self._relabelled: list[Stored] = []  # Those from which it differs only in a time or an id.
         named = [each for each in self._runs.earlier if self._is_named_alike(each)]
         compared = (self._compare(each) for each in named if log.is_unclaimed(each.call.index))
         self._alike = [each for each in compared if each]
@@ -170,6 +173,7 @@ class Matcher:
         if not self.reason:
             self.changed = self._call.changes_since(stored.note) if isinstance(stored.note, CallNote) else []
             self.reason = f"{', '.join(self.changed) or 'a value that its function uses'} is not the same"
+        self._relabelled += [stored] * (match.difference is Difference.FRESH)
         if stored.is_open and is_only and is_main_thread():
             self._passed.append(stored)
 
@@ -285,6 +289,21 @@ class Matcher:
                         "ended. It may hold that run's result, or the input of a new run. Put the call to "
                         "train and the code that changes the file in a call of dl.once"
                     )
+
+    def check_is_not_built_on(self, old: Stored | None = None) -> None:
+        """A later `once` keeps what it made of a finished run, and a second run might delete its files."""
+        if not old:
+            here = self.line.counterpart(self._here)
+            is_redone = here and here.state == "finished" and here.is_sure
+            old = next((e for e in self._runs.earlier if here and is_redone and e.call.run == here.run), None)
+            if not old or (old.precedes_retry and old not in self._relabelled):
+                return
+        if keys := recorded_after(self._log, old.call.index):
+            raise ResumeError(
+                f"the program was started again, and would train the finished run {old.call.run} anew, since "
+                f"{self.reason or 'its data or options are not the same'}. But once({keys[0]!r}) came after "
+                f"that run, and may hold its results. {advice.keep_values(*self.changed)}. {WITHOUT_THE_RUN}"
+            )
 
     def _is_same_round(self, entry: Entry, old: Stored) -> bool:
         """A program may do one round for each start, so its place alone does not show that."""

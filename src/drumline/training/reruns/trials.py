@@ -34,14 +34,14 @@ class FirstStepsNote(Struct, frozen=True, tag="first steps 1"):
 
 
 async def repeat_first_steps(
-    session: Session, spec: TrainSpec, first: FirstStepsNote | None, inputs: Inputs | None = None
+    session: Session, spec: TrainSpec, first: FirstStepsNote | None, call: TrainCall, inputs: Inputs | None
 ) -> Verdict:
     """With an unfinished run's open `inputs`, no rows are made twice."""
     if not first or not any(step.digests for step in first.steps):
         return NO_FIRST_STEPS
     spec = replace(spec, workers=first.workers, min_workers=min(spec.min_workers, first.workers))
     spec = replace(spec, member=structs.replace(spec.member, halts_after=first.steps[-1].position.step))
-    return await _FirstSteps(session, spec, first, inputs).verdict()
+    return await _FirstSteps(session, spec, first, call, inputs).verdict()
 
 
 async def repeat_end(session: Session, spec: TrainSpec, run: str, call: TrainCall) -> bool:
@@ -118,9 +118,9 @@ class _Trial(Coordinator):
 
 class _FirstSteps(_Trial):
     def __init__(
-        self, session: Session, spec: TrainSpec, first: FirstStepsNote, inputs: Inputs | None
+        self, session: Session, spec: TrainSpec, first: FirstStepsNote, call: TrainCall, inputs: Inputs | None
     ) -> None:
-        super().__init__(session, spec, TrainCall(0), inputs)
+        super().__init__(session, spec, call, inputs)
         self._first, self._repeats = first, repeats.Repeats(first.steps)
         self.check.on_record = self._compare
 
