@@ -55,7 +55,6 @@ for turn in itertools.count():
     assert answer_of(cluster, or_refusal(program))[0] in (1, "refused")
 
 
-@open_bug("a file's time is compared with the host's clock")
 def test_a_restart_does_not_train_on_its_own_result_if_the_files_clock_is_behind(
     make_cluster, tmp_path, monkeypatch
 ):
@@ -90,7 +89,6 @@ except sqlite3.OperationalError as error:
     assert night(f"RATE = 2{program}") == ["written"]
 
 
-@open_bug("a file's time is compared with the controller's clock")
 def test_a_retry_notices_a_new_file_though_the_controllers_clock_is_behind(request, monkeypatch, tmp_path):
     skip_without_file_guard()
     shift_clocks(monkeypatch, tmp_path, "-3600 * ('drumline.control' in sys.orig_argv)")

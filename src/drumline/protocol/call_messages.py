@@ -44,6 +44,10 @@ class ListCalls(Request[list[LoggedCall]], id=202):
     start: int = 0  # The lowest index.
 
 
+class ReadClock(Request[float], id=211):
+    """The leader's wall clock."""
+
+
 class ReturnRun(Request[None], id=203):
     """A retry's `train` is returning this finished run, which so becomes its job's newest of that name."""
 

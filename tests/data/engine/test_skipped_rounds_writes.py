@@ -8,6 +8,8 @@ from tests.data.engine.test_open_restart_bugs import is_refused
 from tests.data.engine.test_replaced_writers import submit
 from tests.data.engine.test_stopped_programs import STEPS, run
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 
 @pytest.mark.parametrize("is_deleted", [pytest.param(True, marks=pytest.mark.xfail(strict=True)), False])
 def test_input_on_s3_is_looked_for(shared_cluster, s3_store, tmp_path, is_deleted):
@@ -21,7 +23,6 @@ for files in [[f"s3://bucket/in/{{os.environ['DRUMLINE_ATTEMPT']}}.parquet"]]:
         s3_store.objects[f"in/{number}.parquet"] = parquet(number)
         options = [f"--key={tmp_path.name}"]
         job = submit(shared_cluster, program, tmp_path, "retry", "written", options=options, check=False)
-        print(job.output)
     assert rows_in(tmp_path) == [0 if is_deleted else 1]
     assert is_refused(job) if is_deleted else not job.returncode
 

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from drumline.data.logical.digests import CallDigester
 from drumline.linux import stat_of
+from drumline.runtime.reruns import clock
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorHandle
 
@@ -46,7 +47,7 @@ class Interval(Struct, frozen=True, array_like=True):
     def until_now(cls) -> "Interval":
         start_ticks = stat_of("self").started_ticks
         age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
-        return cls((now := time.time()) - age_s, now)
+        return cls((now := clock.now()) - age_s, now)
 
 
 class ClockDigester(CallDigester):

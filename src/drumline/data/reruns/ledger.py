@@ -31,7 +31,7 @@ from drumline.data.reruns.write_rules import (
 )
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import own_marks
+from drumline.runtime.reruns import clock, own_marks
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
 from drumline.runtime.session import Session
@@ -145,6 +145,7 @@ class Ledger:
             call.note,
             place=place,
             keys=place.keys,
+            interval=replace(call.note.interval, end=clock.now()),
             rows=history.rows_as_noted(call.note),
             other_files=digest_of(forms) if forms else "",
             input_forms=set(forms[:MOST_INPUTS]),

@@ -1,7 +1,6 @@
 """What a write's functions used besides their rows: files, modules, variables and checkpoints."""
 
 import contextlib
-import time
 from collections.abc import Iterator
 
 import msgspec
@@ -10,7 +9,7 @@ from msgspec import Struct
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.reruns.description import nodes_of, parts_of
-from drumline.runtime.reruns import other_disks, uses
+from drumline.runtime.reruns import clock, other_disks, uses
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.retries import last_end
@@ -25,7 +24,7 @@ class _Used(Struct, frozen=True):
 @contextlib.contextmanager
 def watching(log: JobLog, plan: Plan) -> Iterator[bytearray]:
     """The array is filled at the end."""
-    encoded, began = bytearray(), time.time()
+    encoded, began = bytearray(), clock.now()
     texts = parts_of([settings_of(each) for each in nodes_of([plan]) if not isinstance(each, Scan)]).texts
     with uses.watching(log, uses.Watch(log, texts=texts), has_functions=True) as watch:
         yield encoded

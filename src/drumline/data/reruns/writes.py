@@ -41,6 +41,7 @@ from drumline.data.reruns.row_digests import table_digest
 from drumline.data.reruns.write_rules import Kind, WriteNote
 from drumline.errors import Error, InputError
 from drumline.runtime.context import in_worker
+from drumline.runtime.reruns import clock
 from drumline.runtime.reruns.draws import scratch_names_in
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.opened_folders import is_unopened
@@ -73,7 +74,8 @@ def write_once(
         return None
     if note.kind == "rewrite":
         old_writes.check_tasks_rewrite(caller.scope, folder)
-    note = replace(note, is_input_old=min(own_ns, default=0) < note.interval.start * 1e9)
+    lag_s = clock.of_host(0) if in_worker() or folder.destination.s3 else clock.lag_of_file_s(note.folder)
+    note = replace(note, is_input_old=min(own_ns, default=0) / 1e9 + lag_s < note.interval.start)
     unopened = is_unopened(note.folder)
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
     outside = list(chain(*others))

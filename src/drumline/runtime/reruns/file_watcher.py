@@ -29,6 +29,7 @@ EFFECT = 11  # A query's function has written a file, or used a cache, a server,
 SPARED = 12  # A trial has tried to delete or move a file that must stay.
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
+_TICK = "user.drumline.tick"
 _COMPILED = re.compile(r"/__pycache__/([^/.]+)\.[^/]+\.pyc$")
 _UNWATCHED_DATA = re.compile(r"(/dev/shm|/run|/var/cache|.*/\.cache)/(?!.*/lib/python)")
 _NO_TEXT = re.compile("[\ud800-\udfff]")  # What bytes become that are not UTF-8.
@@ -86,7 +87,8 @@ def _announce(path: str, job: int) -> None:
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         stack.callback(os.close, folder := os.open(os.path.dirname(path), os.O_RDONLY | os.O_DIRECTORY))
         _lock(folder, tries=20)
-        notices = [(job, short_id(path), time.time())]
+        os.setxattr(folder, _TICK, os.urandom(4))  # Its time is then a reading of the disk's clock.
+        notices = [(job, short_id(path), os.fstat(folder).st_ctime)]
         notices += [each for each in _notices_for(path) if each[:2] != notices[0][:2]]
         os.setxattr(*_list_for(path), b"".join(_NOTICE.pack(*each) for each in notices[:_MOST_NOTICES]))
 

@@ -13,6 +13,8 @@ from pathlib import PurePath
 
 import xxhash
 
+from drumline.runtime.reruns import clock
+
 SMALL_BYTES = 16 << 20  # A larger file gets a faster digest, which is remembered.
 CLOCK_LAG_S = 1.0  # Files get their times from a coarse clock, so a change may seem to be this much earlier.
 TICK_S = 0.01  # By which the times of files lag on the program's own host.
@@ -108,11 +110,11 @@ def digest_of(content: bytes) -> str:
 
 
 def changed_at(name: str) -> float:
-    """Or 0 if it is gone."""
+    """By the job's clock, or 0 if it is gone."""
     path = path_of(name)
     with contextlib.suppress(OSError):
         path = os.path.dirname(path) if os.path.basename(path).startswith("*") else path
-        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
+        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime) + clock.lag_of_file_s(path)
     return 0
 
 

@@ -12,7 +12,7 @@ from types import FrameType
 from typing import Any
 
 from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
-from drumline.runtime.reruns import files, fresh
+from drumline.runtime.reruns import clock, files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES
 
 # What a tracker keeps in local files is its server's, which no watch sees either.
@@ -66,7 +66,7 @@ def watch_program() -> None:
 
 
 def note_source(first_file: str) -> None:
-    if files.changed_at(first_file) < fresh.began_at():
+    if files.changed_at(first_file) < clock.of_host(fresh.began_at()):
         _add(_queried, files.name_of(first_file))
 
 

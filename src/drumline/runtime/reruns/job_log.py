@@ -12,10 +12,11 @@ import msgspec
 from msgspec import Struct
 
 from drumline.errors import Error
-from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall
+from drumline.protocol.call_messages import ListCalls, LoggedCall, NoteCall, ReadClock
 from drumline.protocol.control_messages import ConfirmAttempt
 from drumline.protocol.types import NONCE_VARIABLE, Caller
 from drumline.runtime.context import in_worker, is_submitted
+from drumline.runtime.reruns import clock
 from drumline.runtime.session import Session
 
 T = TypeVar("T")
@@ -54,6 +55,8 @@ class JobLog:
         self._above_written: set[str] = set()
         self.earlier: list[LoggedCall] = []
         logged: list[LoggedCall] = []
+        if self.is_kept:
+            clock.follow(lambda: session.run(session.leader.call(ReadClock())))
         if self.is_kept and session.caller.attempt:
             request = ListCalls(session.caller)
             while page := session.run(session.leader.call(request)):

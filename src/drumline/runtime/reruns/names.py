@@ -5,7 +5,6 @@ import linecache
 import math
 import os
 import threading
-import time
 from collections import Counter
 from importlib.util import decode_source
 from typing import NamedTuple
@@ -16,7 +15,7 @@ from drumline.errors import DataLostError
 from drumline.protocol.call_messages import ReturnRun
 from drumline.protocol.control_messages import FindCheckpoint
 from drumline.protocol.types import FIRST_ID_VARIABLE
-from drumline.runtime.reruns import old_names
+from drumline.runtime.reruns import clock, old_names
 from drumline.runtime.reruns.files import script
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.places import Place, Round, current_place, expressions_in, waiting_place
@@ -69,7 +68,7 @@ class Names:
     def entry_for(self, name: str | None, asker: Asker | None = None) -> Entry:
         """A new one for a load here, at the end of its name's line."""
         place = NOWHERE if not self._log.is_kept else waiting_place() if asker else current_place()
-        entry = Entry(name or "", index := self._log.new_index(), "load", place.keys, place, at=time.time())
+        entry = Entry(name or "", index := self._log.new_index(), "load", place.keys, place, at=clock.now())
         if asker:
             entry.worker, entry.task = asker.place, asker.task
             self._go_back(self.timeline(name), asker)
@@ -77,7 +76,7 @@ class Names:
         return entry
 
     def note(self, entry: Entry) -> None:
-        entry.at = time.time()
+        entry.at = clock.now()
         if self._log.is_kept and entry.place:  # An earlier release's note must stay as it is.
             self._log.note(self._indices[entry], entry)
 

@@ -2,7 +2,6 @@
 
 import functools
 import threading
-import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -12,7 +11,7 @@ from drumline.errors import Error, PicklingError, ResumeError
 from drumline.protocol.backup_messages import BeginOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
-from drumline.runtime.reruns import fresh, generators
+from drumline.runtime.reruns import clock, fresh, generators
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.places import current_place
@@ -76,7 +75,7 @@ def present_results() -> list[object]:
 def _record(log: JobLog, key: str, fn: Callable[[], object]) -> bytes:
     _begin(log)
     log.confirm_complete()
-    began_at, states = time.time(), generators.states()
+    began_at, states = clock.now(), generators.states()
     result = _pickled(key, value := _call_under(key, fn))
     files, moves = shelf_of(log).changed_since(began_at), generators.moves_since(states)
     log.note(log.new_index(), OnceNote(key, result, files, moves, current_place().above))

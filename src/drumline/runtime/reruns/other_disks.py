@@ -5,7 +5,7 @@ import os
 
 from drumline.protocol.node_messages import LookAtPaths, PathState
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.reruns import files
+from drumline.runtime.reruns import clock, files
 from drumline.runtime.reruns.uses import Uses, is_sent
 from drumline.runtime.session import Session
 
@@ -17,7 +17,8 @@ def changed_after(session: Session, uses: Uses, time: float) -> str:
     paths = list(map(files.path_of, names))
     for states in session.run(_ask_hosts(session, paths)) if names else ():
         for name, path, state in zip(names, paths, states, strict=True):
-            if state.changed_at < time or state.changed_at == files.changed_or_gone_at(name):
+            is_shared = state.changed_at + clock.lag_of_file_s(path) == files.changed_or_gone_at(name)
+            if is_shared or clock.of_host(state.changed_at) < time:
                 continue
             if state.kind == "folder":  # Its time moves with its entries, which a test does not show.
                 is_known = os.path.isdir(path) or any(each.startswith(f"{path}/") for each in own)

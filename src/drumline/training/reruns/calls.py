@@ -7,7 +7,6 @@ import math
 import os
 import pickle
 import shutil
-import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -26,7 +25,7 @@ from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import RUN_ID, LoggedCall
 from drumline.protocol.control_messages import FailRun, GetRun
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import advice, files, sealing
+from drumline.runtime.reruns import advice, clock, files, sealing
 from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of, unlogged_index
 from drumline.runtime.reruns.names import names_of
@@ -150,7 +149,7 @@ class _Call:
             self._runs.present.append(stored)
         if stored.precedes_retry or entry is self._here or not self._matcher.line.holds_slot(entry):
             if isinstance(stored.note, CallNote):  # From here on, a change is this retry's own and no edit.
-                stored.note = structs.replace(stored.note, taken_at=time.time())
+                stored.note = structs.replace(stored.note, taken_at=clock.now())
             entry.place = entry.place and self._here.place
             self._names.note(entry)
             self._note_call(stored)
@@ -189,9 +188,9 @@ class _Call:
         """A new time or id may be a label, or a seed that the program goes on to use with the model."""
         stored = match.stored
         first = {note.run: note for _, note in self._log.notes(FirstStepsNote)}.get(stored.call.index)
-        self._tried_at, stack = time.time() - files.TICK_S, contextlib.ExitStack()
+        self._tried_at, stack = clock.now() - files.TICK_S, contextlib.ExitStack()
         await asyncio.to_thread(stack.enter_context, shelf_of(self._log).restoring(stored.uses.outputs))
-        spared = await asyncio.to_thread(sparing, stored, 0, time.time())
+        spared = await asyncio.to_thread(sparing, stored, 0, clock.now())
         call = TrainCall(0, watched_as=(index := unlogged_index()), leftovers=spared)
         try:
             with watching(self._log, Watch(self._log), False, index) as used:
@@ -469,5 +468,5 @@ class _Call:
                 for position in list(call.parted.refs):
                     call.parted.wait_for(position, 0)
                 note = structs.replace(note, values=call.sealed())
-            stored.note = structs.replace(note, ended_at=time.time())
+            stored.note = structs.replace(note, ended_at=clock.now())
             self._note_call(stored)

@@ -2,10 +2,11 @@
 
 import os
 
-from drumline.runtime.reruns import files
+from drumline.runtime.reruns import clock, files
 from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, SPARED_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.tries import end_after
+from drumline.runtime.reruns.uses import is_sent
 from drumline.training.reruns.notes import CallNote
 from drumline.training.reruns.stored import Stored, stored_runs_of
 
@@ -34,7 +35,8 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
             is_own = at < min(ended + _LAST_WRITE_S, attempt_began) and not is_put_back
             can_go &= at < until
         aside = files.beside(name, f"before-{old.call.run}-was-replaced") if can_go else ""
-        found[path] = stamp if is_own else None, contents.get(name), aside, (stamp, began, until)
+        elsewhere = stamp, began - clock.of_host(0), until - clock.of_host(0)
+        found[path] = stamp if is_own else None, contents.get(name), aside, elsewhere
     for path in _saved_below(old, min(ended, attempt_began))[: _MOST_LEFTOVERS - len(found)]:
         found.setdefault(path, (stamp_of(path), None, "", None))
     if uses.has_child and old.note.ended_at:  # It may have looked anywhere.
@@ -42,13 +44,13 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
         known = [name for name in [*uses.inputs, *uses.logs] if start <= files.changed_at(name) < end]
         for name in known[: _MOST_LEFTOVERS - len(found)]:
             found.setdefault(files.path_of(name), (None, None, "", None))
-        found[LATER_FILE] = None, None, "", (None, start, end)
+        found[LATER_FILE] = _between(old, start, end)
     if old.call.state != "finished":
         starts = [note.rows.interval.start for _, note in log.notes(CallNote)]
         last = min(
             ended + _LAST_WRITE_S, attempt_began, *(each for each in starts if each > old.note.taken_at)
         )
-        found[f"{ANY_FILE}{old.call.run}"] = None, None, "", (None, began, last)
+        found[f"{ANY_FILE}{old.call.run}"] = _between(old, began, last)
     return found
 
 
@@ -60,7 +62,15 @@ def removable(run: Stored) -> list[str]:
 def sparing(run: Stored, since: float, until: float) -> dict[str, Leftover]:
     """For a trial of that run, which may remove no other file from between those times."""
     own = (os.path.realpath(files.path_of(name)) for name in removable(run))
-    return dict.fromkeys((SPARED_FILE + path for path in ["", *own]), (None, None, "", (None, since, until)))
+    return dict.fromkeys((SPARED_FILE + path for path in ["", *own]), _between(run, since, until))
+
+
+def _between(run: Stored, start: float, end: float) -> Leftover:
+    """By the clock of the disk that has the run's files."""
+    uses = run.uses
+    known = (name for name in [*uses.outputs, *uses.glances, *uses.inputs] if not is_sent(name))
+    lag_s = clock.lag_of_file_s(files.path_of(next(known, ".")))
+    return None, None, "", (None, start - lag_s, end - lag_s)
 
 
 def _paths_in(names: list[str], left_out: set[str]) -> list[str]:

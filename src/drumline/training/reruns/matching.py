@@ -1,14 +1,13 @@
 """Which earlier run a `train` call gets, which it may replace, and when it is refused."""
 
 import os
-import time
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import advice, files, fresh, other_disks, sealing
+from drumline.runtime.reruns import advice, clock, files, fresh, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.once import recorded_after
@@ -280,7 +279,7 @@ class Matcher:
         # The oldest releases noted too little for a finished run to be alike.
         edited = [each for each in placed if each.precedes_retry or isinstance(each.note, OldNote)]
         for stored in (each for each in [*alike, *edited, *self.gone] if not each.is_open):
-            ended_at = stored.note.ended_at or time.time()
+            ended_at = stored.note.ended_at or clock.now()
             until = min(began_at, last_end()) if stored.precedes_retry else began_at
             for name in files.changed({name: each for name, each in stored.uses.inputs.items() if each}):
                 if ended_at - files.CLOCK_LAG_S <= files.changed_at(name) < until and "*" not in name:

@@ -2,7 +2,6 @@
 
 import os
 import pickle
-import time
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -23,7 +22,7 @@ from drumline.data.reruns.description import (
     request_form,
 )
 from drumline.data.reruns.queries import queries_of, with_fixed_files
-from drumline.runtime.reruns import draws, files, fresh, glances, sealing
+from drumline.runtime.reruns import clock, draws, files, fresh, glances, sealing
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.uses import Uses
@@ -120,7 +119,7 @@ class Call:
         attempt, resume = self._log.session.caller.attempt, self.present.spec.resume
         function = self.parts.code, self.parted.exact, self.sealed(), names
         sources = [] if keys or round.values else glances.sources()
-        note = CallNote(keys, attempt, round, *function, self.rows, self.start, resume, time.time())
+        note = CallNote(keys, attempt, round, *function, self.rows, self.start, resume, clock.now())
         return structs.replace(note, sources=sources, seal=sealing.seal(self._log, b"", ""))
 
     def sealed(self) -> bytes:
