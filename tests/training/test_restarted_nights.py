@@ -89,23 +89,18 @@ WRITERS = {
 }
 
 
-@pytest.mark.parametrize(
-    "writer",
-    ["task", "loop", pytest.param("gang", marks=open_bug("its run ends, and is then trained again"))],
-)
+@pytest.mark.parametrize("writer", WRITERS)
 def test_a_stamped_folder_is_written_once(cluster, writer):
     job = submit(cluster, STAMPED + WRITERS[writer])
     assert "ResumeError" in job.output and len(ids_in(cluster.work / "out")) <= 100
 
 
-@open_bug("an edit anywhere in the expression hides the first write")
 def test_an_edited_retry_writes_a_stamped_folder_once(cluster):
     write = "dl.range(100).filter(c('id') >= {}).write_parquet(top / 'out' / str(time.time_ns()))"
     submit(cluster, write.format(0) + "\nsys.exit(3)"), submit(cluster, write.format(10))
     assert len(ids_in(cluster.work / "out")) <= 100
 
 
-@open_bug("a listing in a loop's variable makes it another round")
 def test_a_longer_listing_in_a_loop_does_not_pass_an_unfinished_run(cluster):
     loop = f"for files in [{LISTING}]:\n    answer(*train_and_lose_machine(dl.read_parquet(files)))"
     assert answer_of(cluster, f"{GROWN}answer_refusals()\n{loop}")[0] != 0
@@ -120,7 +115,6 @@ pl.set_random_seed(1); assert dl.once("draw", draw) == plain
     assert not submit(cluster, program).returncode
 
 
-@open_bug("a time from an argument passes for a reading of the clock, but only in the first attempt")
 def test_the_jobs_start_time_names_one_round_in_every_attempt(cluster):
     program = """began = dl.once("began", time.time)
 for name in [f"small-{int(began)}"]:

@@ -76,7 +76,6 @@ point("written")
     assert not job.returncode and rows_in(tmp_path) == [1], job.output
 
 
-@open_bug("the write comes again as another query")
 def test_a_retry_keeps_a_first_append_from_a_range(shared_cluster, tmp_path):
     program = "append(dl.range(2).select(v='id'), 'out'); point('written')"
     job = run(shared_cluster, tmp_path, program, "retry", "written")

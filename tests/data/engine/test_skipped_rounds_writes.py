@@ -11,7 +11,7 @@ from tests.data.engine.test_stopped_programs import STEPS, run
 pytestmark = pytest.mark.usefixtures("only_loopback")
 
 
-@pytest.mark.parametrize("is_deleted", [pytest.param(True, marks=pytest.mark.xfail(strict=True)), False])
+@pytest.mark.parametrize("is_deleted", [True, False])
 def test_input_on_s3_is_looked_for(shared_cluster, s3_store, tmp_path, is_deleted):
     program = f"""{STEPS}S3 = {s3_store.options()!r}
 for files in [[f"s3://bucket/in/{{os.environ['DRUMLINE_ATTEMPT']}}.parquet"]]:
@@ -27,7 +27,6 @@ for files in [[f"s3://bucket/in/{{os.environ['DRUMLINE_ATTEMPT']}}.parquet"]]:
     assert is_refused(job) if is_deleted else not job.returncode
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_stage_is_used_again_once_its_rows_are_in_the_table(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1], b=[2], c=[3])
     program = """

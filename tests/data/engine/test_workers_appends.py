@@ -1,4 +1,4 @@
-"""Open bugs: appends that a worker makes a second time."""
+"""A worker that runs again does not make its append a second time."""
 
 import pytest
 
@@ -50,7 +50,6 @@ dl.get(work.remote())
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a new write")
 @pytest.mark.parametrize("program", PROGRAMS.values(), ids=PROGRAMS)
 def test_an_append_is_made_once_or_refused(shared_cluster, tmp_path, program):
     shared_cluster.run(f"{HELPERS}rows(0).write_parquet(TABLE){program}", tmp_path, check=False)

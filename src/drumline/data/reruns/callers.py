@@ -40,6 +40,7 @@ class Caller(NamedTuple):
     is_rebuild: bool = False  # A task that had finished, and whose result was lost.
     had_raised: bool = False  # A task that is retried for an exception.
     series: int = 0  # Of a gang's run, and of those that resume it.
+    saved_step: int = -1  # That of the checkpoint from which a gang has gone on.
 
     @property
     def mark(self) -> str:
@@ -93,9 +94,11 @@ def current_caller(is_writing: bool = False) -> Caller:
     recalled: Recalled = pickle.loads(answer.data)
     lineage: list[tuple[object, int]] = [each for each in recalled.runs if each[0] >= 0] or [(call.id, 0)]
     if place := place_of(call):
-        series, generation, copy, *step = place
+        series, saved_step, generation, copy, *step = place
         lineage += [(tuple(step[:2]), copy), ((step[0],), generation)]
-        return Caller(tuple(lineage), (), call.scope, Step(*step), round, lines, series=series)
+        return Caller(
+            tuple(lineage), (), call.scope, Step(*step), round, lines, series=series, saved_step=saved_step
+        )
     function = _task_digest(call.function, call.setting) if is_writing and call.role == "task" else ""
     values = digest_of([round.values, function, call.arguments])
     round = Round(values, round.counts, round.is_named and not call.needs)

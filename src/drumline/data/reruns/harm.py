@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Sequence
 
-from drumline.data.io.storage import File
+from drumline.data.io.storage import File, Storage
 from drumline.data.reruns import arrivals
 from drumline.data.reruns.callers import Caller
 from drumline.data.reruns.queries import queries_of
@@ -26,9 +26,11 @@ class Harm:
         files: Sequence[File],
         overwrite: bool,
         scratch: list[str],
+        s3: Storage | None,
     ) -> None:
         self._history, self._caller, self._new = history, caller, new
         self._files, self._overwrite, self._scratch = files, overwrite, scratch
+        self._s3 = s3
         self._origins = {each.tag: each for each in history.origins(new)}
         seen = [history.seen_by(caller, tag) for tag in self._origins if tag != new.tag]
         self._ahead = [each for each in seen if each.is_ahead and not each.is_kept_by_once]
@@ -55,11 +57,18 @@ class Harm:
         return is_repeat and write.note.place == new.place and not new.place.round.is_named
 
     def _has_lost_its_input(self, old: WriteNote) -> bool:
-        """Whether its input has gone, which shows only on a disk."""
-        if old.place.step or not self._files or not all(os.path.isabs(each.path) for each in self._files):
+        """Whether its input has gone, and no other folder has taken all its rows."""
+        heirs = (
+            e for _, e in self._history.notes.values() if old.tag in e.sources and e.folder != old.folder
+        )
+        if (
+            old.place.step
+            or not self._files
+            or any(e.finished and (e.keeps_rows or not e.steps) for e in heirs)
+        ):
             return False
         firsts = (each for each in self._history.origins(old) if each.tag not in self._origins)
-        return any(each.read and each.read.fate(self._files) == "gone" for each in firsts)
+        return any(each.read and each.read.fate(self._files, self._s3) == "gone" for each in firsts)
 
     def _check_own_result(self) -> None:
         """A write that reads its own folder has been compared with the earlier ones there."""
@@ -78,7 +87,7 @@ class Harm:
 
     def _check_other_folder(self) -> None:
         new, scratch = self._new, self._scratch
-        alike = [each for each in self._history.same_calls(new, self._caller) if each.is_ahead]
+        alike = self._history.same_calls(new, self._caller)
         if any(_is_like(each.note.folder, new.folder, scratch) for each in alike):
             return
         for each in alike:
@@ -92,11 +101,13 @@ class Harm:
                 raise _written_elsewhere(old)
 
     def _check_other_stamp(self) -> None:
-        """A new time or id may also have changed the query, and a task's arguments or a loop's variable."""
+        """A new time or id may also have changed the query or the round, and a retry the call itself."""
         new = self._new
-        if not self._history.log.earlier or not fresh.is_new(new.folder):
+        if not fresh.is_new(new.folder):
             return
-        alike = [each.note for each in self._history.calls_on_same_input(new, self._caller) if each.is_ahead]
+        alike = [
+            e.note for e in self._history.calls_on_same_input(new, self._caller) if not e.is_kept_by_once
+        ]
         if any(_is_like(old.folder, new.folder, self._scratch) for old in alike):
             return
         stamps = fresh.parts_of(new.folder)
@@ -139,7 +150,7 @@ class Harm:
         if old.read is None:
             has_grown = arrivals.before_growth(list(self._files), old.outside, old.newest_ns)
             return "" if has_grown else "other files, of which release 0.6.0 noted too little"
-        fate = old.read.fate(self._files)
+        fate = old.read.fate(self._files, self._s3)
         return "" if fate == "there" or (fate == "changed" and may_be_mended) else f"a file that has {fate}"
 
     def _brings_rows_of(self, old: WriteNote) -> bool:

@@ -8,7 +8,7 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 from msgspec.structs import replace
 
 from drumline.data.io.receipts import GangMark, Receipt, is_within
-from drumline.data.io.storage import File
+from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
@@ -54,6 +54,7 @@ class WriteCall(NamedTuple):
     brought: str  # In a gang, a digest of its rows from memory and of the files that the job made by hand.
     files: list[File]  # All that it reads.
     scratch: list[str]  # The scratch names in its folder's path, which only its own process knows.
+    s3: Storage | None  # Of a source on S3, if it has one.
 
 
 class Verdict(NamedTuple):
@@ -169,7 +170,7 @@ class Ledger:
             return Verdict(True)
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
-        Harm(history, caller, note, call.files, call.overwrite, call.scratch).check(now.history)
+        Harm(history, caller, note, call.files, call.overwrite, call.scratch, call.s3).check(now.history)
         foreign = [e for e in call.files if not (is_part(e.path) and tag_in(e.path) in history.notes)]
         note = replace(note, read=ReadFiles.of(foreign))
         if note.kind != "compaction" and not caller.step and not note.completes:
@@ -220,7 +221,7 @@ class Ledger:
             has_rows=call.note.replaces_rows,
             inputs_ahead=history.writers_ahead(call.reads, caller),
             other_inputs=history.forms_not_ahead(call.reads, caller),
-            may_be_fed_back=call.overwrite and call.note.replaces_rows and not caller.had_raised,
+            may_be_fed_back=call.overwrite and call.note.replaces_rows,
             is_unopened=call.is_unopened,
             is_on_course=functools.partial(history.is_on_course, caller=caller),
             is_needed=history.is_needed,

@@ -1,6 +1,7 @@
 """The files that a write read, in a short form that shows later whether they are still there."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
@@ -9,7 +10,9 @@ import xxhash
 from msgspec import Struct
 
 from drumline.data.io.included import is_included
-from drumline.data.io.storage import File
+from drumline.data.io.s3_client import SCHEME
+from drumline.data.io.storage import File, Storage
+from drumline.errors import InputError
 
 _MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
 _NAME_BYTES, _MARK_BYTES = 8, 14
@@ -18,7 +21,7 @@ Fate = Literal["there", "changed", "gone"]
 
 
 class ReadFiles(Struct, frozen=True, array_like=True):
-    folders: list[str]  # The local ones. If they are many, one above them all, with a slash at its end.
+    folders: list[str]  # If they are many, one above them all, with a slash at its end.
     marks: bytes  # For each file a digest of its path, and one of its size and time. Empty if they are many.
     digest: str  # Of all the marks.
     newest_ns: int
@@ -27,15 +30,21 @@ class ReadFiles(Struct, frozen=True, array_like=True):
     def of(cls, files: Sequence[File]) -> "ReadFiles":
         """Included files are left out, since their originals stay with whoever sent them."""
         files = [each for each in files if not is_included(each)]
-        folders = sorted({os.path.dirname(each.path) for each in files if os.path.isabs(each.path)})
+        folders = sorted(
+            {os.path.dirname(each.path) for each in files if each.path.startswith(("/", SCHEME))}
+        )
         if len(folders) > _MOST_FOLDERS:
-            folders = [f"{top}/"] if (top := os.path.commonpath(folders)) != "/" else []
+            levels = zip(*(each.split("/") for each in folders), strict=False)
+            top = "".join(f"{names[0]}/" for names in itertools.takewhile(lambda e: len(set(e)) == 1, levels))
+            folders = [] if top in ("", "/", SCHEME) else [top]
         marks, newest_ns = _marks(files), max((each.modified_ns for each in files), default=0)
         return cls(folders, b"".join(sorted(marks)) * (len(marks) <= _MOST_MARKS), _digest(marks), newest_ns)
 
-    def fate(self, listed: Sequence[File]) -> Fate:
-        """A remote file counts as gone unless it is among the `listed`. So does one that cannot be told."""
-        return "there" if self._fate_among(listed) == "there" else self._fate_among([*listed, *self._local()])
+    def fate(self, listed: Sequence[File], s3: Storage | None = None) -> Fate:
+        """A file that is not among the `listed`, and cannot be looked for, counts as gone."""
+        if self._fate_among(listed) == "there":
+            return "there"
+        return self._fate_among([*listed, *self._local(), *self._remote(s3)])
 
     def _fate_among(self, files: Sequence[File]) -> Fate:
         if not self.marks:
@@ -48,8 +57,15 @@ class ReadFiles(Struct, frozen=True, array_like=True):
         old, new = ({mark[:_NAME_BYTES] for mark in each} for each in (marks, present))
         return "changed" if old <= new else "gone"
 
-    def _local(self) -> Iterator[File]:
+    def _remote(self, s3: Storage | None) -> Iterator[File]:
         for top in self.folders:
+            if s3 and top.startswith(SCHEME):
+                with contextlib.suppress(InputError):
+                    for contents in s3.list(top.rstrip("/"), top.endswith("/")).values():
+                        yield from contents.files
+
+    def _local(self) -> Iterator[File]:
+        for top in filter(os.path.isabs, self.folders):
             for folder, below, names in os.walk(top):
                 below[:] = below if top.endswith("/") else []
                 for path in (os.path.join(folder, name) for name in names):

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.write_rules import Earlier, WriteNote
 from drumline.runtime.reruns.job_log import JobLog
@@ -38,13 +40,25 @@ class WriteHistory:
         return [self.seen_by(caller, tag) for tag in self.tags.get(folder, ())]
 
     def same_calls(self, note: WriteNote, caller: Caller) -> list[Earlier]:
-        """Those of its expression, to any folder, in its round or with its request."""
+        """Those that are ahead of its expression, to any folder, in its round or with its request."""
         tags = dict.fromkeys(tag for key in _call_keys(note) for tag in self._by_call.get(key, ()))
-        return [self.seen_by(caller, tag) for tag in tags]
+        return self._ahead(tags, caller)
 
     def calls_on_same_input(self, note: WriteNote, caller: Caller) -> list[Earlier]:
-        """Those of its expression, in any round and with any values in its query."""
-        return [self.seen_by(caller, tag) for tag in self._by_call.get(_input_key(note), ())]
+        """Those that are ahead, of any expression and round. Their input may have grown."""
+
+        def has_input(old: WriteNote) -> bool:
+            has_grown = bool(old.outside) and old.outside <= note.outside
+            return old.rows == note.rows and (old.other_files == note.other_files or has_grown)
+
+        tags = self._by_call.get(_moment(note), ()) if self.log.earlier or self.log.replaced_runs else ()
+        return self._ahead((tag for tag in tags if has_input(self.notes[tag][1])), caller)
+
+    def _ahead(self, tags: Iterable[str], caller: Caller) -> list[Earlier]:
+        """For a gang, only those of its own run and of the runs that are trained again."""
+        runs = {caller.step and caller.step.run, *self.log.replaced_runs}
+        found = (self.seen_by(caller, tag) for tag in tags)
+        return [e for e in found if e.is_ahead and (e.note.place.step and e.note.place.step.run) in runs]
 
     def rows_as_noted(self, new: WriteNote) -> str:
         """Release 0.6.0 left columns of new times and ids out of `rows`, but not out of `order`."""
@@ -59,8 +73,12 @@ class WriteHistory:
         (index, note), other, log = self.notes[tag], self.callers.get(tag), self.log
         theirs, ours = note.place.step, caller.step
         is_ahead = caller.replaces(other) if other else log.is_unclaimed(index)
+        is_of_lost_step = False
         if theirs and ours and theirs.run == ours.run:  # It goes on from its checkpoint.
+            is_of_lost_step = is_ahead and theirs.step + theirs.is_in_batch > caller.saved_step
             is_ahead = is_ahead and theirs.step >= ours.step
+        elif ours and (last := other.step if other else theirs) and last.run in log.replaced_runs:
+            is_ahead = True
         elif theirs and not other and (run := self._runs.get(theirs.run)) is not None:
             is_ahead = is_ahead and log.is_unclaimed(run)
         is_by_another_call = bool(other and log.is_kept and not (other.root and other.root == caller.root))
@@ -72,6 +90,7 @@ class WriteHistory:
             is_kept_by_once=not other and not recorded_results(log).keys().isdisjoint(note.keys),
             is_of_caller=bool(other) and is_ahead,
             is_passed=bool(other and other.lineage == caller.lineage),
+            is_of_lost_step=is_of_lost_step,
         )
 
     def is_on_course(self, write: Earlier, caller: Caller) -> bool:
@@ -104,14 +123,15 @@ class WriteHistory:
     def _add(self, index: int, note: WriteNote) -> None:
         self.notes[note.tag] = index, note
         self.tags[note.folder].append(note.tag)
-        for key in *_call_keys(note), _input_key(note):
+        for key in *_call_keys(note), _moment(note):
             self._by_call[key].append(note.tag)
 
 
-def _input_key(note: WriteNote) -> object:
-    return note.place.keys, note.place.step, note.place.lines, note.rows, note.other_files
+def _moment(note: WriteNote) -> object:
+    """The same in a run that takes another's place."""
+    return note.place.step and replace(note.place.step, run=0)
 
 
 def _call_keys(note: WriteNote) -> list[object]:
     place = note.place
-    return [(place.keys, place.step, place.lines, each) for each in (place.round, note.request)]
+    return [(place.keys, _moment(note), place.lines, each) for each in (place.round, note.request)]

@@ -78,6 +78,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     steps: set[str] = set()  # A digest of each step of that.
     added_steps: set[str] = set()  # Those that get no row from its own folder.
     read: ReadFiles | None = None  # Its input that the job has not written.
+    sequence: list[str] = []  # The readers and steps that rows from outside its folder pass, in their order.
 
     @property
     def request(self) -> tuple[object, ...]:
@@ -95,6 +96,7 @@ class Earlier(NamedTuple):
     is_kept_by_once: bool = False  # It will not be made again.
     is_of_caller: bool = False  # An earlier run of the caller's task made it, in this attempt.
     is_passed: bool = False  # The caller itself has made it, or come to it.
+    is_of_lost_step: bool = False  # Of the caller's run, which has not come to it again.
 
 
 class Situation(NamedTuple):
@@ -150,11 +152,25 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
             f"write_parquet: this job has made the same write over its own input in {new.folder} before, and "
             f"after a lost machine the two could not be told apart. Nothing was written. {_GIVE_KEYS}"
         )
+    _check_not_at_another_step(new, here)
     doubts = [e for e in ahead if e in alike or e.note.kind == "rewrite" or _has_same_new_rows(e.note, new)]
     doubts += [e for e in since if e.is_ahead and _has_got_a_key(e.note, new) and not now.is_on_course(e)]
     if doubts := [each for each in doubts if not is_same_run(each.note.place, new.place)]:
         _check_skipped(new, now, doubts)
     return None
+
+
+def _check_not_at_another_step(new: WriteNote, here: list[Earlier]) -> None:
+    """A thread or the clock may choose the step in which a rank appends."""
+    for old in (each.note.place for each in here if each.is_of_lost_step and new.keeps_rows):
+        assert old.step and new.place.step
+        if (old.lines, old.step.rank) == (new.place.lines, new.place.step.rank):
+            raise ResumeError(
+                f"write_parquet: the gang was started again, and this call had added rows to {new.folder} in "
+                f"step {old.step.step}. It now comes in step {new.place.step.step}, so may add them twice. "
+                "Nothing was written. Append in fixed steps, and wait for the write in its step. To go on "
+                "now, write the table again above the loop, without the rows from gang.step on"
+            )
 
 
 _GIVE_KEYS = (
@@ -293,7 +309,8 @@ def _is_same_call(old: WriteNote, new: WriteNote) -> bool:
 
 
 def _has_same_new_rows(old: WriteNote, new: WriteNote) -> bool:
-    return bool(new.rows or new.other_files) and (old.rows, old.other_files) == (new.rows, new.other_files)
+    has_rows = new.rows or new.other_files or (new.sequence and old.sequence[:1] == new.sequence[:1])
+    return bool(has_rows) and (old.rows, old.other_files) == (new.rows, new.other_files)
 
 
 def _is_equal(old: WriteNote, new: WriteNote) -> bool:
@@ -309,7 +326,15 @@ def _has_query_of(old: WriteNote, new: WriteNote) -> bool:
 
 def _has_steps_of(old: WriteNote, new: WriteNote) -> bool:
     """Whether both do the same to the rows that they add, whichever files those are in."""
-    return new.added_steps <= old.steps <= new.steps if old.exact else set(old.readings) <= set(new.readings)
+    if not old.exact:
+        return set(old.readings) <= set(new.readings)
+    rest = iter(new.sequence)
+    is_in_order = all(each in rest for each in old.sequence)
+    # A further step may be one that only a table with rows gets, or an edit.
+    may_be_edit = (
+        new.kind == "rewrite" and old.above != new.above and 0 < len(old.sequence) < len(new.sequence)
+    )
+    return is_in_order and not may_be_edit and new.added_steps <= old.steps <= new.steps
 
 
 def _standing(new: WriteNote, now: Situation, alike: list[Earlier]) -> Earlier | None:

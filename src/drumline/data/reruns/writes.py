@@ -76,7 +76,7 @@ def write_once(
         old_writes.check_tasks_rewrite(caller.scope, folder)
     lag_s = clock.of_host(0) if in_worker() or folder.destination.s3 else clock.lag_of_file_s(note.folder)
     note = replace(note, is_input_old=min(own_ns, default=0) / 1e9 + lag_s < note.interval.start)
-    unopened = is_unopened(note.folder)
+    unopened = is_unopened(note.folder) or (caller.had_raised and _is_unread(folder))
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
     outside = list(chain(*others))
     reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(outside)
@@ -86,14 +86,14 @@ def write_once(
     if caller.step:
         brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(outside)])[:16]}"
         if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
-            is_unread = not folder.destination.s3 and arrivals.were_never_read(folder.files())
-            note = replace(note, is_table_unread=is_unread)
+            note = replace(note, is_table_unread=_is_unread(folder))
         if folder.has_rows() and ask(session, Ledger.builds_on, caller, note.folder, reads):
             note = replace(note, table_before=table_digest(session, folder.url, options))
     inputs, files, receipts = inputs_of(others), list(chain(*sources)), folder.receipts
     scratch = scratch_names_in(note.folder)
+    s3 = next((e.storage for e, _ in listings_of(pinned) if not e.storage.is_local), None)
     call = WriteCall(
-        caller, note, reads, inputs, receipts, whole, overwrite, unopened, forms, brought, files, scratch
+        caller, note, reads, inputs, receipts, whole, overwrite, unopened, forms, brought, files, scratch, s3
     )
     first = ask(session, Ledger.to_complete, call) if note.by_row and note.kind == "rewrite" else None
     if first and (written := arrivals.before_growth(list(outside), first.outside, first.newest_ns)):
@@ -115,6 +115,10 @@ def write_once(
             uses = stack.enter_context(write_inputs.watching(log, pinned.plan))
         _write(session, pinned, folder, tag, overwrite, own_tags)
     ask(session, Ledger.end, tag, bytes(uses))
+
+
+def _is_unread(folder: Folder) -> bool:
+    return not folder.destination.s3 and arrivals.were_never_read(folder.files())
 
 
 def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
@@ -178,7 +182,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     described = describe(request)
     frames = frame_sources(plan)
     rows = digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else ""
-    steps, added_steps = _steps_of(pinned, folder)
+    steps, added_steps, sequence = _steps_of(pinned, folder)
     added = None if caller.step else growth.added_by_row(pinned, folder)
     return WriteNote(
         folder.real_url,
@@ -202,20 +206,27 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         by_row=[exact_digest(plan_form(each, _without_paths)) for each in (added, plan)] if added else [],
         steps=steps,
         added_steps=added_steps,
+        sequence=sequence,
     )
 
 
-def _steps_of(pinned: Pinned, folder: Folder) -> tuple[set[str], set[str]]:
-    """Digests of all the plan's steps, and of those that get no row from the folder."""
+def _steps_of(pinned: Pinned, folder: Folder) -> tuple[set[str], set[str], list[str]]:
+    """A note's `steps`, `added_steps` and `sequence`."""
     own = {source for source, files in listings_of(pinned) if any(folder.replaces(e.path) for e in files)}
-    digests, on_table = dict[Plan, str](), set[Plan]()
+    digests, on_table, on_others, sequence = dict[Plan, str](), set[Plan](), set[Plan](), []
     for node in nodes_of([pinned.plan]):
         inputs = [node.result.query.pinned.plan] if isinstance(node, Materialized) else node.inputs
         if (isinstance(node, Scan) and node.source in own) or not on_table.isdisjoint(inputs):
             on_table.add(node)
         if not isinstance(node, Scan | Concat | Materialized | Sort | Repartition):
             digests[node] = exact_digest([node.operator, _settings(node)])[:16]
-    return set(digests.values()), {digest for node, digest in digests.items() if node not in on_table}
+        if node not in on_table or not on_others.isdisjoint(inputs):
+            on_others.add(node)
+            sequence.append(
+                exact_digest(source_form(node.source))[:16] if isinstance(node, Scan) else digests.get(node)
+            )
+    added = {digest for node, digest in digests.items() if node not in on_table}
+    return set(digests.values()), added, list(filter(None, sequence))
 
 
 def _settings(node: Plan) -> object:

@@ -10,6 +10,7 @@ from importlib.util import decode_source
 from typing import NamedTuple
 
 from msgspec import structs
+from msgspec.structs import replace
 
 from drumline.errors import DataLostError
 from drumline.protocol.call_messages import ReturnRun
@@ -47,6 +48,8 @@ class Names:
         self._log, self._timelines = log, dict[str, Timeline]()
         self._indices = {entry: call.index for call, entry in log.notes(Entry)} | old_names.entries_of(log)
         self._earlier = set(self._indices)
+        places = (each.place for each in reversed(self._indices) if each.place)
+        self._rounds = {(place.exact, place.calls, place.round.counts): place.round for place in places}
         self._present: dict[tuple[object, ...], Entry] = {}  # The loads since each name's last run.
         self._heirs: dict[tuple[str, str], str] = {}  # By name and a call that was given up, its repeat.
         self._asked: Counter[Entry] = Counter()
@@ -68,6 +71,9 @@ class Names:
     def entry_for(self, name: str | None, asker: Asker | None = None) -> Entry:
         """A new one for a load here, at the end of its name's line."""
         place = NOWHERE if not self._log.is_kept else waiting_place() if asker else current_place()
+        # The job's start time looks like a reading of the clock only to its first attempt.
+        if place.exact and (first := self._rounds.get((place.exact, place.calls, place.round.counts))):
+            place = replace(place, round=first)
         entry = Entry(name or "", index := self._log.new_index(), "load", place.keys, place, at=clock.now())
         if asker:
             entry.worker, entry.task = asker.place, asker.task

@@ -49,6 +49,7 @@ class Place(Struct, frozen=True):
     round: Round
     lines: int = 0  # Of the script, up to the last of those.
     above: str = ""  # A digest of these lines, and of all else that `submit` sent.
+    exact: str = ""  # Of the loops' variables, with those that seem to be new times or ids.
 
     @property
     def is_edited(self) -> bool:
@@ -59,6 +60,7 @@ class Place(Struct, frozen=True):
 class _Loop(NamedTuple):
     values: list[Any]
     counts: list[Any] = []
+    exact: list[Any] = []
 
 
 def current_place() -> Place:
@@ -130,7 +132,8 @@ def _place_at(frame: FrameType | None, is_ordered: bool, keys: tuple[str, ...] =
     is_named = all(each.values or each.counts for each in loops) and bool(is_ordered or found_keys)
     counted = f"{_digest([each[0] for each in counts])}/{_digest([each[1:] for each in counts])}"
     in_round = Round(_digest(values) if loops else "", counted if counts else "", is_named)
-    return Place(keys or tuple(found_keys), tuple(calls), in_round, lines, _digest_above(lines))
+    exact = _digest([each.exact for each in loops]) if any(each.exact for each in loops) else ""
+    return Place(keys or tuple(found_keys), tuple(calls), in_round, lines, _digest_above(lines), exact)
 
 
 def _digest(value: object) -> str:
@@ -202,20 +205,20 @@ def _for_loop(loop: ast.For | ast.AsyncFor | ast.comprehension, frame: FrameType
         case _, ast.Call(func=ast.Name(id="range"), args=bounds):
             known = [_bound(each, frame) for each in bounds]
             return _Loop([], [] if None in known else [*_values_of(names, frame), *known])
-    return _Loop(_values_of(names, frame))
+    return _loop_over(names, frame)
 
 
 def _while_loop(loop: ast.While, frame: FrameType) -> _Loop:
     """Its other variables may be timers, which would make each attempt's rounds new ones."""
     match loop.test:
         case ast.NamedExpr(target=item) | ast.Compare(left=ast.NamedExpr(target=item)):
-            return _Loop(_values_of([item.id], frame))
+            return _loop_over([item.id], frame)
     tested = {node.id for node in ast.walk(loop.test) if isinstance(node, ast.Name)}
     stored = (
         node for node in ast.walk(loop) if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
     )
     names = sorted(tested & {node.id for node in stored})
-    return _Loop(_values_of([name for name in names if type(_value_of(name, frame)) is dt.date], frame))
+    return _loop_over([name for name in names if type(_value_of(name, frame)) is dt.date], frame)
 
 
 def _bound(node: ast.expr, frame: FrameType) -> Any:
@@ -238,19 +241,24 @@ def _value_of(name: str, frame: FrameType) -> Any:
     return frame.f_locals.get(name, frame.f_globals.get(name))
 
 
-def _values_of(names: list[str], frame: FrameType) -> list[Any]:
-    plain = (_plain(_value_of(name, frame)) for name in names)
+def _loop_over(names: list[str], frame: FrameType) -> _Loop:
+    return _Loop(_values_of(names, frame), exact=_values_of(names, frame, with_new=True))
+
+
+def _values_of(names: list[str], frame: FrameType, with_new: bool = False) -> list[Any]:
+    plain = (_plain(_value_of(name, frame), with_new=with_new) for name in names)
     return [each for each in plain if each is not None]
 
 
-def _plain(value: Any, depth: int = 3) -> Any:
+def _plain(value: Any, depth: int = 3, with_new: bool = False) -> Any:
     """None for a value that may be another in the next attempt."""
     if isinstance(value, dict):
         value = list(itertools.islice(value.items(), _MOST_ITEMS))
     if isinstance(value, list | tuple) and depth:
-        items = [_plain(each, depth - 1) for each in value[:_MOST_ITEMS]]
+        items = [_plain(each, depth - 1, with_new) for each in value[:_MOST_ITEMS]]
         return items if any(each is not None for each in items) else None
     if not isinstance(value, _PLAIN):
         return None
     text = str(value).replace(os.path.dirname(script()) or "\0", "")
-    return None if fresh.is_new(text if isinstance(value, str | os.PathLike) else value) else text
+    is_new = not with_new and fresh.is_new(text if isinstance(value, str | os.PathLike) else value)
+    return None if is_new else text

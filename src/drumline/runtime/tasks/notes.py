@@ -20,7 +20,7 @@ GivenUp = tuple[bytes, ...]  # The notes of equal calls that had failed with the
 
 
 def place_of(call: TaskSpec) -> tuple[int, ...]:
-    """If a call stems from a gang: the series, generation, copy, `run_digest`, rank and place in the code."""
+    """From a gang: the series, saved step, generation, copy, `run_digest`, rank and place in the code."""
     return member_place() if member_place else call.place
 
 

@@ -316,7 +316,7 @@ class ActorSupervisor:
         for task in (self._constructor, *failing):
             self._job.references.settle(task, [failed(ActorDiedError, end.message)])
         if again:
-            self._constructor = self._submit_constructor()
+            self._constructor = self._submit_constructor(self._constructor.runs)
             return
         self.exit = end
         if self._pool:
@@ -329,8 +329,9 @@ class ActorSupervisor:
         while self.exit and not self._processes and self._exit_calls:
             self._job.references.settle(self._exit_calls.pop(), [Value(pickle.dumps(self.exit))])
 
-    def _submit_constructor(self) -> TaskRecord:
+    def _submit_constructor(self, earlier_runs: int = 0) -> TaskRecord:
         task = TaskRecord(replace(self.order.constructor), self.name, self._definition, self._setting)
+        task.runs = earlier_runs
         self._job.references.submit(task)
         return task
 

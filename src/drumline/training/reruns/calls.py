@@ -344,6 +344,9 @@ class _Call:
         )
         with self._names.lock:
             self._matcher.check_twins()  # Another thread may have come first.
+            if (old := replaced or self._matcher.line.counterpart(entry)) and old.is_sure:
+                in_slot = (each for each in self._matcher.line.entries if each.slot == old.slot)
+                log.replaced_runs.update(run_digest(each.run) for each in in_slot)
             entry.slot, entry.state = replaced.slot if replaced else index, "open"
             self._matcher.line.begin(entry, replaced)
             self._runs.present.append(stored)

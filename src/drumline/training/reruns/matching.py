@@ -186,7 +186,10 @@ class Matcher:
 
     def _was_made_here(self, stored: Stored) -> bool:
         old, here, name = stored.note, self._here, self._call.name
-        if not isinstance(old, CallNote) or old.keys != here.keys or old.round.is_surely_not(here.round):
+        if not isinstance(old, CallNote) or old.keys != here.keys:
+            return False
+        # A round that no attempt has had may be that one, with a longer listing or another time.
+        if old.round.is_surely_not(here.round) and (name != stored.call.name or self.line.counterpart(here)):
             return False
         # Threads come in any order, so only a name tells their calls apart.
         if not (is_main_thread() or here.keys or fresh.is_new(name) or (name and name == stored.call.name)):

@@ -7,7 +7,6 @@ from tests.data.engine.test_open_restart_bugs import is_refused
 from tests.data.engine.test_stopped_programs import run
 from tests.training.restarting import answer_of
 from tests.training.test_open_rerun_bugs import or_refusal
-from tests.training.test_rerun_gaps import open_bug
 
 TAKING = {
     "a loop over lists of files": """
@@ -63,7 +62,6 @@ dl.once("score", lambda: write(dl.range(1), "out/scores")), point("scored")
     assert list(tmp_path.glob("out/scores/*.parquet"))
 
 
-@open_bug("the longer list makes it another round")
 def test_a_run_in_a_loop_keeps_its_steps_though_its_list_of_files_has_grown(cluster):
     program = """
 pl.DataFrame({"id": range(100)}).write_parquet(top / f"logs/{again}.parquet", mkdir=True)
@@ -73,7 +71,6 @@ for city, files in {"north": sorted(map(str, top.glob("logs/*")))}.items():
     assert answer_of(cluster, or_refusal(program))[0] in (4, "refused")
 
 
-@open_bug("the edited query passes for the first one with the table added")
 @pytest.mark.parametrize(
     "first, edited, rows",
     [
