@@ -1,0 +1,64 @@
+"""A run that is trained again neither starts from the first one's result nor takes a table's rows away."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from tests.data.engine.test_backfills import rows_in
+from tests.data.engine.test_open_restart_bugs import is_refused, seen
+from tests.data.engine.test_stopped_programs import run
+
+OPEN = pytest.mark.xfail(strict=True)
+WARM = """start = {load}
+[model] = dl.train(lambda gang: start + {rate}, workers=1).values
+pl.select(v=model[0]).write_csv(HERE / "model"), point("saved")
+"""
+LOADS = {
+    "python": "[int((HERE / 'model').read_text()[2:])][0] * np.ones(1, int)",
+    "native": "pl.scan_csv(HERE / 'model').collect()['v'].to_numpy()",
+}
+
+
+@OPEN
+@pytest.mark.parametrize("way", ["loss", "retry"])
+@pytest.mark.parametrize("load", LOADS)
+def test_a_model_that_the_program_has_saved_is_no_start(shared_cluster, tmp_path, load, way):
+    (tmp_path / "model").write_text("v\n0\n")
+    job = run(shared_cluster, tmp_path, WARM.format(load=LOADS[load], rate=1), way, "saved")
+    assert is_refused(job) and (tmp_path / "model").read_text() == "v\n1\n"
+    (tmp_path / "model").write_text("v\n0\n")
+    job = run(shared_cluster, tmp_path, WARM.format(load=LOADS[load], rate=1), way, "saved")
+    assert not job.returncode and (tmp_path / "model").read_text() == "v\n1\n"
+
+
+@OPEN
+def test_nor_is_it_in_an_edited_retry(shared_cluster, tmp_path):
+    (tmp_path / "model").write_text("v\n0\n")
+    run(shared_cluster, tmp_path, WARM.format(load=LOADS["python"], rate=1) + "sys.exit(3)", "retry", "")
+    edited = WARM.format(load=LOADS["python"], rate=5)
+    assert is_refused(run(shared_cluster, tmp_path, edited, "retry", ""))
+    (tmp_path / "model").write_text("v\n0\n")
+    run(shared_cluster, tmp_path, edited, "retry", "")
+    assert (tmp_path / "model").read_text() == "v\n5\n"
+
+
+def test_a_retry_follows_an_array_that_the_user_has_changed(shared_cluster, tmp_path):
+    program = """start = np.load(HERE / "start.npy")
+[seen["model"]] = dl.train(lambda gang: start.item(), workers=1).values
+is_first("failed") and sys.exit(3)
+"""
+    for start in 1, 2:
+        np.save(tmp_path / "start.npy", [start])
+        run(shared_cluster, tmp_path, program, "retry", "")
+    assert seen(tmp_path) == {"model": 2}
+
+
+@OPEN
+def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(shared_cluster, tmp_path):
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/old.parquet", mkdir=True)
+    program = (
+        "dl.train(lambda gang: append(dl.from_polars(pl.select(v=1)), 'out') or {}, workers=1, name='m')"
+    )
+    for rate in 1, 2:
+        job = run(shared_cluster, tmp_path, program.format(rate) + "\nsys.exit(3)", "retry", "")
+    assert rows_in(tmp_path) == [0, 1] and is_refused(job) and "remove it" not in job.output
