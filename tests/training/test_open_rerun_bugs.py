@@ -29,7 +29,6 @@ def or_refusal(program):
     return f"try:\n    {body}\nexcept dl.ResumeError as error:\n    answer('refused', str(error))"
 
 
-@open_bug("the watch leaves these files out")
 def test_a_retry_notices_an_edit_in_the_users_cache(request, monkeypatch, tmp_path):
     skip_without_file_guard()  # Without a filter, a retry keeps no run.
     monkeypatch.setenv("HOME", str(tmp_path / "home"))

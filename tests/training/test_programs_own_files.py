@@ -8,18 +8,16 @@ from tests.data.engine.test_backfills import rows_in
 from tests.data.engine.test_open_restart_bugs import is_refused, seen
 from tests.data.engine.test_stopped_programs import run
 
-OPEN = pytest.mark.xfail(strict=True)
 WARM = """start = {load}
 [model] = dl.train(lambda gang: start + {rate}, workers=1).values
 pl.select(v=model[0]).write_csv(HERE / "model"), point("saved")
 """
 LOADS = {
-    "python": "[int((HERE / 'model').read_text()[2:])][0] * np.ones(1, int)",
+    "python": "int((HERE / 'model').read_text()[2:]) * np.ones(1, int)",
     "native": "pl.scan_csv(HERE / 'model').collect()['v'].to_numpy()",
 }
 
 
-@OPEN
 @pytest.mark.parametrize("way", ["loss", "retry"])
 @pytest.mark.parametrize("load", LOADS)
 def test_a_model_that_the_program_has_saved_is_no_start(shared_cluster, tmp_path, load, way):
@@ -31,7 +29,6 @@ def test_a_model_that_the_program_has_saved_is_no_start(shared_cluster, tmp_path
     assert not job.returncode and (tmp_path / "model").read_text() == "v\n1\n"
 
 
-@OPEN
 def test_nor_is_it_in_an_edited_retry(shared_cluster, tmp_path):
     (tmp_path / "model").write_text("v\n0\n")
     run(shared_cluster, tmp_path, WARM.format(load=LOADS["python"], rate=1) + "sys.exit(3)", "retry", "")
@@ -53,9 +50,8 @@ is_first("failed") and sys.exit(3)
     assert seen(tmp_path) == {"model": 2}
 
 
-@OPEN
 def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(shared_cluster, tmp_path):
-    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/old.parquet", mkdir=True)
+    pl.select(v=0).write_parquet(tmp_path / "out/old.parquet", mkdir=True)
     program = (
         "dl.train(lambda gang: append(dl.from_polars(pl.select(v=1)), 'out') or {}, workers=1, name='m')"
     )

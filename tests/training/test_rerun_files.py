@@ -12,7 +12,6 @@ import pytest
 
 from drumline.runtime.reruns import file_watcher
 from tests.training.restarting import answer_of
-from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 FILES = """import uuid
@@ -222,7 +221,6 @@ def test_an_edited_retry_does_not_take_the_next_round_for_the_last(submit):  # n
     assert [submit(f"EDIT = {edit}\n{ONE_ROUND}") for edit in (1, 2)] in ([[102], [True]], [[102], [106]])
 
 
-@open_bug("connections are not watched")
 def test_a_retry_notices_an_edit_on_a_server(cluster, submit):  # noqa: F811
     handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=cluster.work)
     with http.server.HTTPServer(("127.0.0.1", 0), handler) as server:

@@ -1,20 +1,14 @@
 """A retry does finished work again if something around it has changed that no file of the user's shows."""
 
-import pytest
-
 from tests.cli.test_libraries import environment, wheel
 from tests.training.test_retry_edits import submit  # noqa: F401
 
-OPEN = pytest.mark.xfail(strict=True)
 
-
-@OPEN
 def test_a_variable_that_only_native_code_reads(submit):  # noqa: F811
     program = "answer(*dl.train(lambda gang: dt.datetime.fromtimestamp(0).hour, workers=1).values)"
     assert [submit(program, options=[f"--env=TZ={zone}"]) for zone in ("UTC", "JST-9")] == [[0], [9]]
 
 
-@OPEN
 def test_an_edit_of_an_installed_library(submit, tmp_path):  # noqa: F811
     python = environment(tmp_path / "env", wheel(tmp_path, "1.0", says="old"))
     program = "answer(*dl.train(lambda gang: __import__('fern').VERSION, workers=1).values)"
@@ -26,7 +20,6 @@ def test_an_edit_of_an_installed_library(submit, tmp_path):  # noqa: F811
     assert submit(program, options=["--python", python]) == ["edited"]
 
 
-@OPEN
 def test_a_new_scratch_folder_with_the_same_rows_is_no_change(submit):  # noqa: F811
     program = """import tempfile
 lose_machine = lambda: (answer(), os._exit(3))

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import stat
+import time
 from pathlib import PurePath
 
 from drumline.protocol.node_messages import PathState
@@ -17,6 +18,6 @@ def _state_of(path: PurePath) -> PathState:
         with contextlib.suppress(OSError):
             at = max((found := os.stat(each)).st_ctime, os.lstat(each).st_ctime)
             if each != path:
-                return PathState("missing", at)
-            return PathState("folder" if stat.S_ISDIR(found.st_mode) else "file", at)
-    return PathState("missing", 0)
+                return PathState("missing", at, time.time())
+            return PathState("folder" if stat.S_ISDIR(found.st_mode) else "file", at, time.time())
+    return PathState("missing", 0, time.time())

@@ -230,6 +230,7 @@ class ReadLog(Request[LogChunk], id=514):
 class PathState(Struct, frozen=True):
     kind: str  # "file", "folder" or "missing".
     changed_at: float  # For one that is missing, the latest time at which it can have gone.
+    seen_at: float  # By the same host's clock.
 
 
 class LookAtPaths(Request[list[PathState]], id=547):

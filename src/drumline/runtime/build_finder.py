@@ -4,9 +4,9 @@ import sys
 
 import msgspec
 
-from drumline.runtime.ownership import extend_path, installed_build
+from drumline.runtime.ownership import edited_build, extend_path
 
 if __name__ == "__main__":
     modules, python_path, import_path = msgspec.json.decode(sys.argv[1])
     extend_path(python_path, import_path)
-    print(msgspec.json.encode([installed_build(each) for each in modules]).decode())
+    print(msgspec.json.encode([edited_build(each) for each in modules]).decode())

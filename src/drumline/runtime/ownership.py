@@ -4,6 +4,7 @@ A module is a library's if Python or an installed distribution put its file ther
 none of its source anywhere, so it is the user's.
 """
 
+import base64
 import contextlib
 import functools
 import hashlib
@@ -103,10 +104,35 @@ def library_name(module: str, folders: Sequence[str] | None) -> str:
 
 def installed_build(name: str) -> tuple[str, float]:
     """A digest of its distribution's version and files, or "" if there is none, and when it was installed."""
+    return _build_of(_metadata_named(name))
+
+
+def edited_build(name: str) -> tuple[str, float]:
+    """Its `installed_build`. If a source file has been edited, that has a star and the time of the edit."""
+    edited_at = 0.0
+    digest, installed_at = _build_of(metadata := _metadata_named(name))
+    with contextlib.suppress(OSError):
+        for line in _HASHED_FILE.findall((metadata / "RECORD").read_bytes()) if metadata else ():
+            file, _, recorded = os.fsdecode(line).rpartition(",")
+            if metadata and file.endswith(".py"):
+                edited_at = max(edited_at, _edited_at(metadata.parent / file, recorded, installed_at))
+    return (f"{digest}*", edited_at) if edited_at else (digest, installed_at)
+
+
+def _edited_at(file: Path, recorded: str, installed_at: float) -> float:
+    method, _, expected = recorded.partition("=")
+    with contextlib.suppress(OSError, ValueError):
+        if (modified_at := file.stat().st_mtime) > installed_at:
+            found = base64.urlsafe_b64encode(hashlib.new(method, file.read_bytes()).digest())
+            return modified_at * (found.decode().rstrip("=") != expected.rstrip("="))
+    return 0
+
+
+def _metadata_named(name: str) -> Path | None:
     root, module = os.path.split(name)
     parents = module.split(".")[:-1]
     folders = [os.path.join(each, *parents) for each in ([root] if root else sys.path)]
-    return _build_of(_metadata_for(module, folders if root or parents else None))
+    return _metadata_for(module, folders if root or parents else None)
 
 
 @functools.cache

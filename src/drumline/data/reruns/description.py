@@ -187,24 +187,24 @@ def request_form(plan: Plan, paths_of: Callable[[FileSource], object] | None = N
     return plan_form(plan, settings)
 
 
-def query_form(plan: Plan) -> Any:
+def query_form(plan: Plan, is_of_this_try: bool = True) -> Any:
     """The same, but materialized rows count by their content. They may end a long chain of queries."""
 
     def settings(node: Plan) -> Any:
         if isinstance(node, Scan) and isinstance(node.source, FileSource):
-            return source_form(node.source), paths_form(node.source)
+            return source_form(node.source), paths_form(node.source, is_of_this_try)
         return _settings(node)
 
     return plan_form(plan, settings)
 
 
-def paths_form(source: FileSource) -> list[str | FreshPath]:
+def paths_form(source: FileSource, is_of_this_try: bool = True) -> list[str | FreshPath]:
     """Rows that were staged under a scratch name are those of the whole try. A retry may stage other ones."""
     forms: list[str | FreshPath] = []
     for path in source.named_paths:
         names = scratch_names_in(path) if os.environ.get(NONCE_VARIABLE) or in_worker() else []
         rest = without_scratch_names(path, "\0")
-        forms.append(FreshPath(f"{rest} {last_end().hex()}", names) if names else path)
+        forms.append(FreshPath(f"{rest} {(last_end() * is_of_this_try).hex()}", names) if names else path)
     return forms
 
 

@@ -122,6 +122,9 @@ class Ledger:
         with self._lock:
             return any((step := e.place.step) and step.run == run for _, e in self._history.notes.values())
 
+    def has_written(self, path: str) -> bool:
+        return is_part(path) and tag_in(path) in self._history.notes
+
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return {tag for tag in tags if tag in self._history.notes}
 
@@ -171,7 +174,7 @@ class Ledger:
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
         Harm(history, caller, note, call.files, call.overwrite, call.scratch, call.s3).check(now.history)
-        foreign = [e for e in call.files if not (is_part(e.path) and tag_in(e.path) in history.notes)]
+        foreign = [e for e in call.files if not self.has_written(e.path)]
         note = replace(note, read=ReadFiles.of(foreign))
         if note.kind != "compaction" and not caller.step and not note.completes:
             self._reads.note_read(now.inputs_ahead)

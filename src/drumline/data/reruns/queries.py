@@ -71,7 +71,7 @@ class Queries:
 
     def settle(self, plan: Plan) -> Plan:
         """The plan to run, with its files fixed. One that is made more often than before sees the present."""
-        now = describe(query_form(plan))
+        now = _described(plan)
         self._log.queries_begun += 1
         for kept, earlier in self._earlier(plan, now):
             self._repeats[_key(kept)] += 1
@@ -83,7 +83,7 @@ class Queries:
 
     def earlier_forms(self, plan: Plan) -> list[Plan]:
         """The plan with the files that each unfinished run had for it."""
-        found = self._earlier(plan, describe(query_form(plan)))
+        found = self._earlier(plan, _described(plan))
         return [earlier for kept, earlier in found if self._may_use(kept, earlier)]
 
     def _may_use(self, kept: KeptQuery, earlier: Plan) -> bool:
@@ -96,7 +96,7 @@ class Queries:
         return True
 
     def remember(self, plan: Plan) -> None:
-        now, sources = describe(query_form(plan)), fixed_sources(walk(plan))
+        now, sources = _described(plan), fixed_sources(walk(plan))
         if not sources:
             return
         for source in (each for each in sources if each.storage.is_local and each.files()):
@@ -169,6 +169,11 @@ def settled(session: Session, plan: Plan) -> Plan:
 def with_fixed_files(plan: Plan) -> Plan:
     unfixed = (source for source in _file_sources(plan) if not isinstance(source, FixedFiles))
     return _with_sources(plan, {source: FixedFiles(source) for source in unfixed})
+
+
+def _described(plan: Plan) -> Description:
+    """The same in a retry, since rows that were staged again are compared."""
+    return describe(query_form(plan, is_of_this_try=False))
 
 
 def _with_sources(plan: Plan, sources: Mapping[Source, Source]) -> Plan:

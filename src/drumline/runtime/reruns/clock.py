@@ -56,7 +56,11 @@ def _time_in(folder: Path) -> float:
 
 
 def _lead_s(read: Callable[[], float]) -> float:
+    before = time.time()
+    return lead_s(read(), before, time.time())
+
+
+def lead_s(reading: float, before: float, after: float) -> float:
     """The least that explains the reading, so that a slow answer moves no clock that is in step."""
-    before, reading, after = time.time(), read(), time.time()
-    lead_s = reading - min(max(reading, before), after)
-    return lead_s if abs(lead_s) > IN_STEP_S else 0
+    least_s = reading - min(max(reading, before), after)
+    return least_s if abs(least_s) > IN_STEP_S else 0

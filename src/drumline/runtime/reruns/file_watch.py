@@ -53,6 +53,7 @@ class FileWatch:
         current, self.call, self.last_call = self, call, call
         self.set_aside = ""  # A replaced run's file, which this process has tried to read.
         self._lock, self._pid = threading.RLock(), os.getpid()
+        self._cache = os.path.expanduser("~/.cache/")
         self._variables: list[str] = []
         self._tested: set[str] = set()
         self._own: list[Event] = []  # Tests, and reads in /etc, where only those of the user's code count.
@@ -127,6 +128,9 @@ class FileWatch:
                 "[/*]", str(arguments[0] if event == "os.system" else arguments[1][1:])
             ) and glances.is_for_user(sys._getframe().f_back):
                 self._on_child()  # A library's, which is given a path.
+        elif event == "socket.connect":
+            if arguments[0].family != socket.AF_UNIX and glances.is_for_user(sys._getframe().f_back):
+                self._tell_once(file_watcher.CONNECTED, "")
         elif event == "ctypes.dlsym" and re.fullmatch(_LIBC_TESTS, str(arguments[1])):
             if glances.is_for_user(sys._getframe().f_back):
                 self._on_child()  # Its tests may go past `libc_shim`, so they may be of any path.
@@ -135,12 +139,23 @@ class FileWatch:
             if not glances.TRACKERS.isdisjoint(sys.modules) and is_in_tracker(sys._getframe()):
                 self.ignore(path.removeprefix("file:").partition("?")[0])
             elif path.startswith("/etc/") and _is_asked_by_user(sys._getframe().f_back, _OPENING_MODULES):
-                if path not in self._seen and os.getpid() == self._pid:
-                    self._seen.add(path)
-                    self._own.append((file_watcher.READ, path, file_watcher.version_of(path)))
-                    os.write(self._rope, b".")
+                self._tell_once(file_watcher.READ, path)
+            elif event == "open" and path.startswith(self._cache):
+                # As a test, which counts only in a retry, since each host has its own and libraries fill it.
+                if arguments[2] & os.O_ACCMODE == os.O_RDONLY and glances.is_for_user(sys._getframe().f_back):
+                    self._tell_once(file_watcher.TESTED, path)
             elif not (self._socket or self._is_judging):
                 self._judge(path, {"open": arguments[-1], "os.rename": os.O_WRONLY}.get(event, os.O_RDWR))
+
+    def _tell_once(self, kind: int, path: str) -> None:
+        if (
+            path not in self._tested
+            and len(self._tested) <= file_watcher.MOST_FILES
+            and os.getpid() == self._pid
+        ):
+            self._tested.add(path)
+            self._own.append((kind, path, file_watcher.version_of(path)))
+            os.write(self._rope, b".")
 
     def _judge(self, path: str, flags: int) -> None:
         self._is_judging = True

@@ -27,6 +27,7 @@ MESSAGE_BYTES, _ORDER_BYTES = 1 << 17, 1 << 18
 READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, TESTED, CHILD = range(11)
 EFFECT = 11  # A query's function has written a file, or used a cache, a server, an actor or a child.
 SPARED = 12  # A trial has tried to delete or move a file that must stay.
+CONNECTED = 13  # To a server, through Python.
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _TICK = "user.drumline.tick"

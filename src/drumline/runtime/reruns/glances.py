@@ -25,6 +25,7 @@ _MOST_SOURCES = 32
 
 # What the program itself has looked at so far.
 _listed: set[str] = set()
+_read: set[str] = set()  # Through Python.
 _queried: set[str] = set()  # A file of each source that it has found in place.
 
 
@@ -61,6 +62,8 @@ def watch_program() -> None:
         is_listing = event in ("os.listdir", "os.scandir")
         if is_listing and (path := users_path(arguments[0] or ".", sys._getframe().f_back)):
             _listed.add(os.path.realpath(path))
+        elif event == "open" and not arguments[2] & (os.O_WRONLY | os.O_TRUNC) and len(_read) < MOST_FILES:
+            _add(_read, users_path(arguments[0], sys._getframe().f_back))
 
     sys.addaudithook(on_event)
 
@@ -73,6 +76,10 @@ def note_source(first_file: str) -> None:
 def sources() -> list[str]:
     """A program may mark its input as done by moving it away."""
     return sorted(_queried.copy())[:_MOST_SOURCES]
+
+
+def read_files() -> list[str]:
+    return sorted(map(files.name_of, filter(os.path.isfile, _read.copy())))
 
 
 def has_listed(folder: str) -> bool:

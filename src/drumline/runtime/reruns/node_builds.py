@@ -5,7 +5,7 @@ import functools
 
 from drumline.errors import Error
 from drumline.protocol.libraries import Build, FindBuilds
-from drumline.runtime.ownership import installed_build
+from drumline.runtime.ownership import edited_build
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.session import Session
 
@@ -16,15 +16,15 @@ def changed_library(log: JobLog, used: dict[str, set[str]], since: float) -> str
     """Names one of those modules, if there is any. `used` has the digests of their builds."""
     known = _known_builds(log)
     if modules := sorted(used.keys() - known.keys()):
-        answers = [list(map(installed_build, modules)), *log.session.run(_ask_nodes(log.session, modules))]
+        answers = [list(map(edited_build, modules)), *log.session.run(_ask_nodes(log.session, modules))]
         known.update(zip(modules, map(set, zip(*answers, strict=True)), strict=True))
     return next((name for name, digests in used.items() if has_changed(digests, known[name], since)), "")
 
 
 def has_changed(used: set[str], present: set[Build], since: float) -> bool:
-    """A build has gone, or a new one has come. Nodes that took no part may have had others all along."""
+    """A build has gone, come or been edited. Nodes that took no part may have had others all along."""
     has_new = any(digest and digest not in used and at >= since for digest, at in present)
-    return has_new or not used <= {digest for digest, _ in present}
+    return has_new or not used <= {digest.rstrip("*") for digest, _ in present}
 
 
 @functools.cache

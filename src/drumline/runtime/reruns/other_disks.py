@@ -15,10 +15,11 @@ def changed_after(session: Session, uses: Uses, time: float) -> str:
     own = [files.path_of(name) for name in [*uses.outputs, *uses.unseen, *uses.logs]]
     names = [name for name in [*uses.inputs, *uses.glances] if not is_sent(name)]
     paths = list(map(files.path_of, names))
+    asked_at = clock.now()
     for states in session.run(_ask_hosts(session, paths)) if names else ():
         for name, path, state in zip(names, paths, states, strict=True):
             is_shared = state.changed_at + clock.lag_of_file_s(path) == files.changed_or_gone_at(name)
-            if is_shared or clock.of_host(state.changed_at) < time:
+            if is_shared or state.changed_at - clock.lead_s(state.seen_at, asked_at, clock.now()) < time:
                 continue
             if state.kind == "folder":  # Its time moves with its entries, which a test does not show.
                 is_known = os.path.isdir(path) or any(each.startswith(f"{path}/") for each in own)

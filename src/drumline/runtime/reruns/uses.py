@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import linecache
 import os
 import sys
 import threading
@@ -11,6 +12,7 @@ from pathlib import PurePath
 
 from msgspec import Struct
 
+from drumline.credential_names import is_credential
 from drumline.errors import Error
 from drumline.runtime.reruns import file_watcher, files, fresh
 from drumline.runtime.reruns.file_watcher import MOST_FILES, Event, version_of
@@ -43,7 +45,7 @@ class Uses(Struct, frozen=True):
     variables: set[str] = set()  # Those that were read or named.
     loads: dict[str, str] = {}  # By name, the run that it gave, or "".
     is_partial: bool = False  # It may have read other files too.
-    is_out_of_sight: bool = False  # It read a file that this host does not share, or tested too many.
+    is_out_of_sight: bool = False  # It used a server or another host's file, or tested too many.
     unseen: set[str] = set()  # The files that it wrote, and that this host lacks.
     logs: set[str] = set()  # Those that it appended to, or removed.
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
@@ -77,6 +79,7 @@ class Watch:
         self._created, self._updated = set(earlier.created), set(earlier.updated)
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
         self._has_run, self._has_child = False, earlier.has_child
+        self._has_connected = False
         self._listed: set[str] = set()
         self._room_bytes, self._is_due = _MOST_DIGESTED_BYTES, False
         self._logs = set(earlier.logs)
@@ -108,6 +111,7 @@ class Watch:
         """An executor reports each path once, so a later query hears of it only from an earlier one."""
         with other.lock, self.lock:
             self._has_child |= other._has_child
+            self._has_connected |= other._has_connected
             self._glanced |= other._glanced | (other._logs & other._read.keys())
             self._foreign |= other._foreign - other._written - other._logs
 
@@ -122,6 +126,8 @@ class Watch:
             self.spared = name
         elif kind == file_watcher.EFFECT:
             self.has_effect = True
+        elif kind == file_watcher.CONNECTED:
+            self._has_connected = True
         elif kind == file_watcher.CHILD:
             self._has_child = True
         elif kind == file_watcher.PARTIAL or len(self._read) + len(self._written) > MOST_FILES:
@@ -190,6 +196,7 @@ class Watch:
                 self._is_partial or is_too_long,
                 self._earlier.is_out_of_sight
                 or self._has_child
+                or self._has_connected
                 or bool(has_ended and self._foreign - own)
                 or len(self._glanced) >= MOST_FILES,
                 unseen,
@@ -223,6 +230,13 @@ class Watch:
                 if (room := room - len(self.contents[name])) >= 0:
                     kept[name] = self.contents[name]
         return kept
+
+
+def _is_for_native_code(variable: str) -> bool:
+    """Nobody sees what that reads. A variable that the script does not name was sent for other code."""
+    is_named = variable in "".join(linecache.getlines(files.script()))
+    is_libcs = variable in ("TZ", "LANG") or variable.startswith("LC_")
+    return is_libcs or not (is_named or is_credential(variable))
 
 
 def _is_a_librarys(name: str) -> bool:
@@ -300,7 +314,7 @@ def change_in(log: JobLog, uses: Uses, load: Callable[[str], str], precedes_retr
     if uses.included and uses.included != included_digest():
         return "an included file"
     for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():
-        if not uses.variables.isdisjoint((name, ALL_VARIABLES)):
+        if not uses.variables.isdisjoint((name, ALL_VARIABLES)) or _is_for_native_code(name):
             return f"${name}"
     for name, run in uses.loads.items():
         if load(name) != run:

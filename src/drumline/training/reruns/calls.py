@@ -306,7 +306,10 @@ class _Call:
         matcher.check_inputs()
         check_read(log.session, call.present.spec.plans.values())
         with self._names.lock:
-            return matcher.forerunner()
+            found = matcher.forerunner()
+        if not call.present.spec.resume:
+            matcher.check_values()
+        return found
 
     def _end_runs_to_resume(self) -> None:
         """A run steps only with its stored call, so another call goes on from its checkpoint as a new run."""

@@ -2,6 +2,7 @@
 
 import os
 
+from drumline.data.reruns.ledger import ledger_of
 from drumline.runtime.reruns import clock, files
 from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, SPARED_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
@@ -27,7 +28,8 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
             break
         stamp, at = stamp_of(path := files.path_of(name)), files.changed_at(name)
         is_own = any(files.has(name, left) for left in {each.uses.outputs.get(name) for each in later})
-        can_go = name in contents or name in uses.created
+        # A table's new file may hold its older rows too.
+        can_go = (name in contents or name in uses.created) and not ledger_of(log).has_written(path)
         if stamp and not is_own and old.call.state != "finished" and uses.outputs.get(name) == "":
             # It was cut off before it could note digests, so the time decides. In doubt the file is barred.
             is_put_back = name in contents and files.has(name, files.digest_of(contents[name]))

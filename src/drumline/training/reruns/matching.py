@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import advice, clock, files, fresh, other_disks, sealing
+from drumline.runtime.reruns import advice, clock, files, fresh, glances, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.once import recorded_after
@@ -16,12 +16,12 @@ from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import end_after
-from drumline.runtime.reruns.uses import change_in
+from drumline.runtime.reruns.uses import change_in, is_sent
 from drumline.training.old.notes import OldNote
 from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunners
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
-from drumline.training.reruns.values import Difference, renamed
+from drumline.training.reruns.values import Difference, Held, renamed
 
 KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'
 WITHOUT_THE_RUN = "To go on now, retry with dl.load_checkpoint in place of that call, or use a new key"
@@ -291,6 +291,38 @@ class Matcher:
                         "ended. It may hold that run's result, or the input of a new run. Put the call to "
                         "train and the code that changes the file in a call of dl.once"
                     )
+
+    def check_values(self) -> None:
+        """The program may have saved a finished run's result, and now hand that to the run's function."""
+        call, here = self._call, self.line.counterpart(self._here)
+        placed = [each for each in self._runs.earlier if here and each.call.run == here.run]
+        read = {name: files.changed_at(name) for name in glances.read_files() if placed or self.gone}
+        for stored in [*placed, *self.gone] if self._here.is_sure else ():
+            if stored.call.state != "finished" or not stored.note.ended_at:
+                continue
+            until = min(call.interval.start, last_end()) if stored.precedes_retry else call.interval.start
+            saved = [name for name, at in read.items() if stored.note.ended_at - files.TICK_S <= at < until]
+            # Native code reads unseen, so an array that differs for no known reason is enough.
+            is_edited = any(
+                until <= at < call.interval.start for name, at in read.items() if not is_sent(name)
+            )
+            is_edited |= self._log.has_begun_run or not (here and here.place) or here.place.is_edited
+            if saved or (not is_edited and self._has_other_objects(stored)):
+                cause = f"it has read {saved[0]}, which changed after that" if saved else self.reason
+                raise ResumeError(
+                    f"the program was started again, and its run {stored.call.run} had finished, but "
+                    f"{cause}. A new run might start from that one's result. Save each model to a file of "
+                    "its own. To go on now, put the earlier file back and retry, or use a new key"
+                )
+
+    def _has_other_objects(self, stored: Stored) -> bool:
+        """Whether the call is the same but for an array, a model or the like in its function."""
+        is_other = any(e.stored is stored and e.difference is Difference.OTHER for e in self._alike)
+        if not (is_other and isinstance(stored.note, CallNote)) or self._is_sealed_off(stored):
+            return False
+        pairs = self._call.pairs_with(stored.note)
+        has_other_weights = any(isinstance(old.value, Held) and old != new for old, new in pairs)
+        return has_other_weights or self._call.stored_values(stored.note) is None
 
     def check_is_not_built_on(self, old: Stored | None = None) -> None:
         """A later `once` keeps what it made of a finished run, and a second run might delete its files."""

@@ -1,5 +1,6 @@
 """The files that a training function reads or writes by itself, on which its run's result depends."""
 
+
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.file_watch import FileWatch, watch_calls_for
 from drumline.training.member.driver_link import DriverLink
@@ -28,6 +29,11 @@ class UsedFiles:
 
 
 def own_result_error(path: str) -> ResumeError:
+    if path.endswith(".parquet"):  # It may hold older rows too.
+        return ResumeError(
+            f"the program was started again, and an earlier run of this call has written {path}, which this "
+            "one reads. It may build on that result. Take that run's rows out of the table, and use a new key"
+        )
     return ResumeError(
         f"the program was started again, and an earlier run of this call has replaced {path}, which this one "
         "reads. It may build on that result. Put the earlier file back, or remove it, and retry. To go on "
