@@ -10,7 +10,6 @@ from importlib.util import decode_source
 from typing import NamedTuple
 
 from msgspec import structs
-from msgspec.structs import replace
 
 from drumline.errors import DataLostError
 from drumline.protocol.call_messages import ReturnRun
@@ -73,7 +72,7 @@ class Names:
         place = NOWHERE if not self._log.is_kept else waiting_place() if asker else current_place()
         # The job's start time looks like a reading of the clock only to its first attempt.
         if place.exact and (first := self._rounds.get((place.exact, place.calls, place.round.counts))):
-            place = replace(place, round=first)
+            place = structs.replace(place, round=first)
         entry = Entry(name or "", index := self._log.new_index(), "load", place.keys, place, at=clock.now())
         if asker:
             entry.worker, entry.task = asker.place, asker.task

@@ -1,6 +1,5 @@
 """The files that a training function reads or writes by itself, on which its run's result depends."""
 
-
 from drumline.errors import ResumeError
 from drumline.runtime.reruns.file_watch import FileWatch, watch_calls_for
 from drumline.training.member.driver_link import DriverLink
