@@ -7,6 +7,7 @@ import pytest
 from tests.data.engine.test_backfills import rows_in
 from tests.data.engine.test_open_restart_bugs import is_refused, seen
 from tests.data.engine.test_stopped_programs import run
+from tests.support.seccomp import skip_without_file_guard
 
 WARM = """start = {load}
 [model] = dl.train(lambda gang: start + {rate}, workers=1).values
@@ -58,3 +59,37 @@ def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(shared_cl
     for rate in 1, 2:
         job = run(shared_cluster, tmp_path, program.format(rate) + "\nsys.exit(3)", "retry", "")
     assert rows_in(tmp_path) == [0, 1] and is_refused(job) and "remove it" not in job.output
+
+
+CUT_OFF = """from drumline.runtime.reruns import file_watch
+PROGRAM = os.getpid()
+def lose_program():
+    if is_first("lost"):
+        file_watch.current.report(), os.kill(PROGRAM, signal.SIGKILL), wait("never")
+
+def save_and_rename(epoch):
+    (draft := HERE / "draft").mkdir(exist_ok=True), (draft / "w").write_text("1")
+    epoch and lose_program()
+    (HERE / f"epoch {epoch}").exists() or draft.rename(HERE / f"epoch {epoch}")
+
+def add_a_row(epoch):
+    def on_event(event, arguments):
+        event == "os.rename" and "/out/part-" in str(arguments[1]) and lose_program()
+    epoch and sys.addaudithook(on_event)
+    append(dl.from_polars(pl.select(v=epoch)), "out")
+
+def fit(gang):
+    for epoch in gang.epochs(2):
+        WORK(epoch.index)
+
+dl.train(fit, workers=1)
+"""
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("work", ["save_and_rename", "add_a_row"])
+def test_a_run_is_kept_though_the_drafts_of_its_lost_step_are_gone(shared_cluster, tmp_path, work):
+    skip_without_file_guard()
+    job = run(shared_cluster, tmp_path, CUT_OFF.replace("WORK", work), "loss", "")
+    assert (tmp_path / "lost").exists() and not job.returncode and "starts anew" not in job.output, job.output
+    assert work != "add_a_row" or rows_in(tmp_path) == [0, 1]
