@@ -86,7 +86,6 @@ dl.train(fit, workers=1)
 """
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("work", ["save_and_rename", "add_a_row"])
 def test_a_run_is_kept_though_the_drafts_of_its_lost_step_are_gone(shared_cluster, tmp_path, work):
     skip_without_file_guard()

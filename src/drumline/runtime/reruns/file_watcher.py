@@ -28,6 +28,7 @@ READ, LISTED, WRITTEN, CREATED, REMOVED, APPENDED, PARTIAL, SET_ASIDE, BARRED, T
 EFFECT = 11  # A query's function has written a file, or used a cache, a server, an actor or a child.
 SPARED = 12  # A trial has tried to delete or move a file that must stay.
 CONNECTED = 13  # To a server, through Python.
+FOLDER_REMOVED = 14  # Or renamed.
 _NOTICE = struct.Struct("<IId")  # Of a write: the ids of its job and path, and its time.
 _NOTICE_LISTS, _MOST_NOTICES = 8, 4  # A folder has little room for attributes.
 _TICK = "user.drumline.tick"
@@ -264,6 +265,9 @@ class Files:
             if stamp_of(path) and not self._only_reads:
                 self._written.discard(path)
                 self.events.append((REMOVED, path, None))
+            elif os.path.isdir(path) and not self._only_reads:
+                self._written -= {each for each in self._written if each.startswith(f"{path}/")}
+                self.events.append((FOLDER_REMOVED, path, None))
         return 0
 
     def _is_barred(self, path: str) -> bool:

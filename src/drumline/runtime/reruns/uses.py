@@ -5,6 +5,7 @@ import contextlib
 import functools
 import linecache
 import os
+import re
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
@@ -29,6 +30,7 @@ from drumline.runtime.session_calls import answering_session
 
 ALL_VARIABLES = ""  # As the name of one that was read.
 NO_CALL = -1
+_OF_A_WRITE = re.compile(r"(^|/)\.drumline-(staging|receipt)")
 _MOST_KEPT_BYTES = 128 << 10
 _MOST_NAME_BYTES = 256 << 10
 _MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so any more count by their stamps.
@@ -145,7 +147,10 @@ class Watch:
             # Each import lists its folders.
             if os.path.dirname(files.path_of(name)) in self._listed and not name.endswith(".py"):
                 self._read.setdefault(files.listing_of(name), files.digest(files.listing_of(name)))
-        elif kind in (file_watcher.APPENDED, file_watcher.REMOVED):
+        elif kind == file_watcher.FOLDER_REMOVED:
+            self._logs |= (below := {each for each in self._written if each.startswith(f"{name}/")})
+            self._written -= below
+        elif kind in (file_watcher.APPENDED, file_watcher.REMOVED) or _OF_A_WRITE.search(name):
             self._logs.add(name)
             self._written.discard(name)
         elif kind in (file_watcher.WRITTEN, file_watcher.CREATED):

@@ -431,7 +431,7 @@ class _Call:
             except Error:
                 self._note_end(stored, used)
                 raise
-            self._note_end(stored, used, used.lost(before))
+            self._note_end(stored, used, [e for e in used.lost(before) if not ledger_of(log).has_written(e)])
         return finished
 
     @contextlib.contextmanager
