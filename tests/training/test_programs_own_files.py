@@ -62,7 +62,7 @@ def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(shared_cl
 
 
 CUT_OFF = """from drumline.runtime.reruns import file_watch
-PROGRAM = os.getpid()
+PROGRAM = dl.once("first", os.getpid)
 def lose_program():
     if is_first("lost"):
         file_watch.current.report(), os.kill(PROGRAM, signal.SIGKILL), wait("never")

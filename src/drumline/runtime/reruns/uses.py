@@ -30,7 +30,7 @@ from drumline.runtime.session_calls import answering_session
 
 ALL_VARIABLES = ""  # As the name of one that was read.
 NO_CALL = -1
-_OF_A_WRITE = re.compile(r"(^|/)\.drumline-(staging|receipt)")
+_OF_A_WRITE = re.compile(r"(^|/)\.drumline-(staging|receipt|slip)")
 _MOST_KEPT_BYTES = 128 << 10
 _MOST_NAME_BYTES = 256 << 10
 _MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so any more count by their stamps.

@@ -322,7 +322,7 @@ class Matcher:
             return False
         pairs = self._call.pairs_with(stored.note)
         has_other_weights = any(isinstance(old.value, Held) and old != new for old, new in pairs)
-        return has_other_weights or self._call.stored_values(stored.note) is None
+        return has_other_weights or (not pairs and bool(self._call.changes_since(stored.note)))
 
     def check_is_not_built_on(self, old: Stored | None = None) -> None:
         """A later `once` keeps what it made of a finished run, and a second run might delete its files."""
