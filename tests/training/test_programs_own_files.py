@@ -92,3 +92,42 @@ def test_a_run_is_kept_though_the_drafts_of_its_lost_step_are_gone(shared_cluste
     job = run(shared_cluster, tmp_path, CUT_OFF.replace("WORK", work), "loss", "")
     assert (tmp_path / "lost").exists() and not job.returncode and "starts anew" not in job.output, job.output
     assert work != "add_a_row" or rows_in(tmp_path) == [0, 1]
+
+
+NOT_UNDONE = {
+    "its forerunner is removed": (
+        """def fit(gang):
+    old = list(HERE.glob("models/*"))
+    (HERE / "models/new").write_text(str(sum(int(each.read_text()) for each in old) + RATE))
+    (HERE / "models/old").unlink(missing_ok=True)
+dl.train(fit, workers=1, name=HERE.name)
+""",
+        lambda folder: (folder / "models/new").read_text() == "101",
+    ),
+    "a later once has added to it": (
+        """add = lambda text: (file := HERE / "models/old").write_text(file.read_text() + text)
+dl.train(lambda gang: add(f" {RATE}"), workers=1, name=HERE.name)
+dl.once("later", lambda: dl.train(lambda gang: add(" later"), workers=1).values)
+""",
+        lambda folder: (folder / "models/old").read_text() == "100 1 later",
+    ),
+    "a table's log names it": (
+        """def fit(gang):
+    if 7 not in pl.read_delta(HERE / "lake")["v"]:
+        pl.select(v=7 + 0 * RATE).write_delta(HERE / "lake", mode="append")
+(HERE / "lake").exists() or pl.select(v=0).write_delta(HERE / "lake")
+dl.train(fit, workers=1, name=HERE.name, max_restarts=1)
+""",
+        lambda folder: sorted(pl.read_delta(folder / "lake")["v"]) == [0, 7],
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("program, is_intact", NOT_UNDONE.values(), ids=NOT_UNDONE)
+def test_a_file_stays_if_taking_it_back_would_lose_more(shared_cluster, tmp_path, program, is_intact):
+    skip_without_file_guard()
+    (tmp_path / "models").mkdir(), (tmp_path / "models/old").write_text("100")
+    for rate in 1, 2:
+        job = run(shared_cluster, tmp_path, f"RATE = {rate}\n{program}sys.exit(3)", "retry", "")
+    assert is_intact(tmp_path) and is_refused(job), job.output

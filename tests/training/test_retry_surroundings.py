@@ -27,3 +27,11 @@ dl.range(100).write_parquet(stage := tempfile.mkdtemp(dir=top))
 answer(*train_and_lose_machine(dl.read_parquet(stage)))
 """
     assert [submit(program), submit(program)] == [[], [4, 4950]]
+
+
+@pytest.mark.xfail(strict=True)
+def test_nor_is_a_renewed_credential_to_an_unfinished_run(submit):  # noqa: F811
+    program = """lose_machine, inner = lambda: (answer(), os._exit(3)), summing()
+answer(*train_and_lose_machine(dl.range(100), lambda gang: os.environ["API_TOKEN"] and inner(gang)))
+"""
+    assert [submit(program, options=[f"--env=API_TOKEN={each}"]) for each in "ab"] == [[], [4, 4950]]

@@ -19,8 +19,8 @@ NIGHTS = {
     "a task under a key": "stage(1), dl.once('2', lambda: in_task(2))",
     "a task first": "in_task(1), stage(2)",
     "a task before a key": "in_task(1), dl.once('2', lambda: stage(2))",
-    "a new first stage": "stage(1, time.time()), dl.once('2', lambda: stage(2))",
-    "and a third": "stage(0, time.time()), dl.once('1', lambda: in_task(1)), stage(2)",
+    "a new first stage": "stage(1, time.time()), again or stage(2)",
+    "and a third": "stage(0, time.time()), again or in_task(1), stage(2)",
 }
 WEIGHT = "dl.load_checkpoint('m').state['w'].item()"
 
