@@ -123,7 +123,6 @@ dl.train(fit, workers=1, name=HERE.name, max_restarts=1)
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("program, is_intact", NOT_UNDONE.values(), ids=NOT_UNDONE)
 def test_a_file_stays_if_taking_it_back_would_lose_more(shared_cluster, tmp_path, program, is_intact):
     skip_without_file_guard()

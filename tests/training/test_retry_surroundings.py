@@ -1,6 +1,9 @@
 """A retry does finished work again if something around it has changed that no file of the user's shows."""
 
 from tests.cli.test_libraries import environment, wheel
+from tests.support.seccomp import skip_without_file_guard
+from tests.training.restarting import answer_of
+from tests.training.test_open_rerun_bugs import or_refusal
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 
@@ -29,9 +32,52 @@ answer(*train_and_lose_machine(dl.read_parquet(stage)))
     assert [submit(program), submit(program)] == [[], [4, 4950]]
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_is_a_renewed_credential_to_an_unfinished_run(submit):  # noqa: F811
     program = """lose_machine, inner = lambda: (answer(), os._exit(3)), summing()
 answer(*train_and_lose_machine(dl.range(100), lambda gang: os.environ["API_TOKEN"] and inner(gang)))
 """
     assert [submit(program, options=[f"--env=API_TOKEN={each}"]) for each in "ab"] == [[], [4, 4950]]
+
+
+def shift_clocks(monkeypatch, folder, seconds):
+    """In every process that starts from now on, but not in files' times. `seconds` may be an expression."""
+    (folder / "sitecustomize.py").write_text(
+        f"import sys, time\nreal, shift = time.time_ns, {seconds}\n"
+        "time.time_ns = lambda: real() + shift * 10**9\ntime.time = lambda: real() / 1e9 + shift"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+
+
+def test_a_restart_does_not_train_on_its_own_result_if_the_files_clock_is_behind(
+    make_cluster, tmp_path, monkeypatch
+):
+    shift_clocks(monkeypatch, tmp_path, 3600)
+    (model := (cluster := make_cluster()).work / "model").write_text("0")
+    program = """
+[weight] = dl.train(lambda gang: int((top / "model").read_text()) + 1, workers=1).values
+(top / "model").write_text(str(weight)), lose_machine(), answer()
+"""
+    answer_of(cluster, or_refusal(program))
+    assert model.read_text() == "1"
+
+
+def test_a_retry_notices_a_new_file_though_the_controllers_clock_is_behind(request, monkeypatch, tmp_path):
+    skip_without_file_guard()
+    shift_clocks(monkeypatch, tmp_path, "-3600 * ('drumline.control' in sys.orig_argv)")
+    night, flag = request.getfixturevalue("submit"), tmp_path / "prices/flag"
+    flag.parent.mkdir()
+    program = f"answer(*dl.train(lambda gang: os.path.exists('{flag}'), workers=1).values)"
+    night(program), flag.touch()
+    assert night(program) == [True]
+
+
+def test_a_retry_notices_an_edit_in_the_users_cache(request, monkeypatch, tmp_path):
+    skip_without_file_guard()  # Without a filter, a retry keeps no run.
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.delenv("XDG_CACHE_HOME", raising=False)
+    (file := tmp_path / "home/.cache/rate").parent.mkdir(parents=True)
+    night, found = request.getfixturevalue("submit"), []
+    for rate in "12":
+        file.write_text(rate)
+        found += night(f"answer(*dl.train(lambda gang: int(open('{file}').read()), workers=1).values)")
+    assert found == [1, 2]

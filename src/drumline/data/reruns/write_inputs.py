@@ -36,7 +36,11 @@ def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
     old = msgspec.msgpack.decode(encoded, type=_Used)
     precedes_retry = old.began < last_end()
     if uses.change_in(
-        log, old.uses, lambda name: names_of(log).present_answer(name, old.uses.loads[name]), precedes_retry
+        log,
+        old.uses,
+        lambda name: names_of(log).present_answer(name, old.uses.loads[name]),
+        precedes_retry,
+        is_needed,
     ):
         return True
     if precedes_retry:

@@ -30,7 +30,7 @@ from drumline.runtime.session_calls import answering_session
 
 ALL_VARIABLES = ""  # As the name of one that was read.
 NO_CALL = -1
-_OF_A_WRITE = re.compile(r"(^|/)\.drumline-(staging|receipt|slip)")
+_OF_A_WRITE = re.compile(r"(^|/)(\.drumline-(staging|receipt|slip)|unfinished-write)-")
 _MOST_KEPT_BYTES = 128 << 10
 _MOST_NAME_BYTES = 256 << 10
 _MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so any more count by their stamps.
@@ -39,7 +39,7 @@ _MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so an
 class Uses(Struct, frozen=True):
     inputs: dict[str, str] = {}  # By name, the `mark` of each file that was read and not written.
     outputs: dict[str, str] = {}  # Of each that was written. It is empty until the call has ended.
-    created: set[str] = set()  # The outputs that had not been there.
+    created: set[str] = set()  # The outputs that had not been there, unless it removed an input.
     updated: set[str] = set()  # Those that were read first.
     modules: dict[str, str] = {}  # A digest of each of the user's that a worker had imported.
     included: str = ""  # A digest of all that `submit` sent beside modules.
@@ -184,6 +184,10 @@ class Watch:
             if is_too_long := sum(map(len, names)) > _MOST_NAME_BYTES:
                 inputs, outputs = dict([*inputs.items()][:32]), dict([*outputs.items()][:16])
                 unseen, logs, glances = set(), set(), {}
+            has_removed_input = any(
+                not os.path.exists(files.path_of(name))
+                for name in (self._logs & self._read.keys()) - self._created
+            )
             sent, served = variable_digests(), self._earlier.modules | modules.served
             sources = [module.source for module in map(modules.find, served) if module]
             named = {name for name in sent if any(name.encode() in source for source in sources)}
@@ -191,7 +195,7 @@ class Watch:
             return Uses(
                 inputs,
                 outputs,
-                self._created & {*outputs, *unseen},
+                set() if has_removed_input else self._created & {*outputs, *unseen},
                 self._updated & {*outputs, *unseen},
                 served,
                 included_digest(),
@@ -306,8 +310,13 @@ def note_for_worker(call: int | None, events: list[Event], variables: list[str])
     return watch.barred if watch else ""
 
 
-def change_in(log: JobLog, uses: Uses, load: Callable[[str], str], precedes_retry: bool) -> str:
-    """Names something that is not as it was, if there is any. `load` gives the run that a name now means."""
+def change_in(
+    log: JobLog, uses: Uses, load: Callable[[str], str], precedes_retry: bool, goes_on: bool = False
+) -> str:
+    """Names something that is not as it was, if there is any. `load` gives the run that a name now means.
+
+    A run that `goes_on` from a checkpoint takes new credentials.
+    """
     modules = log.session.modules
     assert modules
     for name, digest in uses.modules.items():
@@ -319,6 +328,8 @@ def change_in(log: JobLog, uses: Uses, load: Callable[[str], str], precedes_retr
     if uses.included and uses.included != included_digest():
         return "an included file"
     for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():
+        if goes_on and is_credential(name):
+            continue
         if not uses.variables.isdisjoint((name, ALL_VARIABLES)) or _is_for_native_code(name):
             return f"${name}"
     for name, run in uses.loads.items():

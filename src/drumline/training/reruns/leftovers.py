@@ -1,16 +1,19 @@
 """Files that may hold the result of a run whose place another takes. That one must not start from them."""
 
 import os
+import re
 
-from drumline.data.reruns.ledger import ledger_of
 from drumline.runtime.reruns import clock, files
 from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, SPARED_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.once import recorded_after
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import is_sent
 from drumline.training.reruns.notes import CallNote
 from drumline.training.reruns.stored import Stored, stored_runs_of
 
+# Such a file may hold older rows too, and a table's log may name it.
+_OF_A_TABLE = re.compile(r"\.(parquet|avro|orc|metadata\.json)$|/_delta_log/")
 _MOST_LEFTOVERS = 200  # They must fit in one message to a member's watcher.
 _LAST_WRITE_S = 30.0  # For so long after its job's end, a member that has not heard of that may go on.
 
@@ -23,13 +26,18 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
     ended = end_after(log, old.note.taken_at).at if old.precedes_retry else attempt_began
     until = min(ended + files.CLOCK_LAG_S, attempt_began)
     began = (old.note.rows if isinstance(old.note, CallNote) else old.note).interval.end
+    # A file that the run made may have taken the place of one that it read.
+    read = (name for name, digest in uses.inputs.items() if digest != files.MISSING and "*" not in name)
+    has_inputs = all(is_sent(name) or os.path.exists(files.path_of(name)) for name in read)
+    has_later_once = recorded_after(log, old.call.index)
     for name in sorted([*uses.outputs, *uses.unseen], key=lambda name: name not in uses.updated):
         if len(found) == _MOST_LEFTOVERS:
             break
         stamp, at = stamp_of(path := files.path_of(name)), files.changed_at(name)
         is_own = any(files.has(name, left) for left in {each.uses.outputs.get(name) for each in later})
-        # A table's new file may hold its older rows too.
-        can_go = (name in contents or name in uses.created) and not ledger_of(log).has_written(path)
+        can_go = (name in contents or (name in uses.created and has_inputs)) and not _OF_A_TABLE.search(path)
+        if has_later_once and uses.outputs.get(name):  # That would not write it again.
+            can_go &= files.has(name, uses.outputs[name])
         if stamp and not is_own and old.call.state != "finished" and uses.outputs.get(name) == "":
             # It was cut off before it could note digests, so the time decides. In doubt the file is barred.
             is_put_back = name in contents and files.has(name, files.digest_of(contents[name]))

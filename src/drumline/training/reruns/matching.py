@@ -224,7 +224,7 @@ class Matcher:
             inputs = {renamed(name, pairs): digest for name, digest in uses.inputs.items()}
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
         if (
-            change := change_in(self._log, uses, load, stored.precedes_retry)
+            change := change_in(self._log, uses, load, stored.precedes_retry, stored.is_open)
             or self._changed_start(stored)
             or self._changed_glance(stored)
         ):
