@@ -1,9 +1,16 @@
 """Open bugs of runs whose program starts again."""
 
+import datetime as dt
+import functools
+import http.server
+import threading
+
 import pytest
 
+from drumline.runtime.reruns import fresh
 from tests.training.restarting import answer_of
 from tests.training.test_rerun_gaps import open_bug
+from tests.training.test_rerun_values import set_clock
 from tests.training.test_retry_edits import submit  # noqa: F401
 from tests.training.test_skipped_rounds import STAGES
 
@@ -62,3 +69,52 @@ answer(weight())
 """
     night(or_refusal(program))
     assert night(or_refusal(program)) == [2]
+
+
+@open_bug("only Python's connections are watched")
+def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
+    skip_without_file_guard()
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        read, found = f"pl.scan_csv('http://127.0.0.1:{server.server_port}/rate.csv').collect().item()", []
+        for rate in 1, 2:
+            (tmp_path / "rate.csv").write_text(f"rate\n{rate}\n")
+            found += night(f"answer(*dl.train(lambda gang: {read}, workers=1).values)")
+        server.shutdown()
+    assert found == [1, 2]
+
+
+@open_bug("only local files are guarded")
+def test_a_trial_does_not_empty_a_database(cluster):
+    program = """import sqlite3
+START, inner = time.time(), summing()
+run = lambda query: sqlite3.connect(top / "db", isolation_level=None).execute(query).fetchall()
+run("create table if not exists scores (score)")
+dl.train(lambda gang: (run("delete from scores where score"), inner(gang), START), dl.range(50), workers=1)
+again or run("insert into scores values (1)")
+lose_machine(), answer(len(run("select * from scores")))
+"""
+    assert answer_of(cluster, or_refusal(program))[0] in (1, "refused")
+
+
+@open_bug("its digits are those of the time of day")
+def test_an_id_after_todays_date_is_no_time(monkeypatch):
+    set_clock(monkeypatch, dt.datetime(2027, 1, 8, 12, 34, 5, tzinfo=dt.UTC), age_s=10)
+    assert not fresh.parts_of("20270108-1234")
+
+
+@open_bug("the array might hold the finished run's result")
+def test_a_finished_run_may_hold_an_unseeded_array(cluster):
+    program = """start = np.random.default_rng().random(3)
+dl.train(lambda gang: start.sum(), workers=1), lose_machine(), answer("ended")
+"""
+    assert answer_of(cluster, or_refusal(program)) == ["ended"]
+
+
+@open_bug("the record might stem from the run")
+def test_an_unrelated_once_may_follow_a_run_that_is_trained_again(cluster):
+    program = """START = time.time()
+dl.train(lambda gang: print(START), workers=1), dl.once("mail", int), lose_machine(), answer("ended")
+"""
+    assert answer_of(cluster, or_refusal(program)) == ["ended"]

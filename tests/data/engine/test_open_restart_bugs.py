@@ -101,3 +101,13 @@ def test_a_resumed_run_appends_once_to_a_table_that_it_reads_with_polars(shared_
     for _ in range(2):
         job = shared_cluster.run(program, tmp_path, check=False)
     assert not job.returncode and column(tmp_path / "table", "value") == [0, 1, 2, 3], job.output
+
+
+@open_bug("the write cannot be compared without its input")
+def test_a_listing_from_once_may_be_deleted_after_its_write(shared_cluster, tmp_path, table):
+    program = """
+files = dl.once("input", lambda: sorted(HERE.glob("in/*")))
+append(dl.read_parquet(files), "out"), [each.unlink(missing_ok=True) for each in files], point("taken")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "taken")
+    assert not job.returncode, job.output

@@ -35,3 +35,14 @@ for file in sorted(HERE.glob("in/*")):
 """
     job = run(shared_cluster, tmp_path, program, "loss", "taken")
     assert not job.returncode and rows_in(tmp_path) == [1, 2, 3], job.output
+
+
+@pytest.mark.xfail(strict=True)
+def test_nor_does_a_new_listing_replace_rows_that_came_through_memory(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1])
+    program = """
+is_first("began") or pl.DataFrame({"v": [2]}).write_parquet(HERE / "in/b.parquet")
+for day, files in {7: sorted(HERE.glob("in/*"))}.items():
+    write(dl.from_polars(pl.read_parquet(files)), "out"), list(map(os.remove, files)), point("taken")
+"""
+    assert is_refused(run(shared_cluster, tmp_path, program, "loss", "taken")) and rows_in(tmp_path) == [1]

@@ -54,3 +54,20 @@ dl.get(work.remote())
 def test_an_append_is_made_once_or_refused(shared_cluster, tmp_path, program):
     shared_cluster.run(f"{HELPERS}rows(0).write_parquet(TABLE){program}", tmp_path, check=False)
     assert column(tmp_path / "table", "value") == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first append is of no lost step")
+def test_a_thread_of_set_up_does_not_repeat_an_append_from_before_the_checkpoint(shared_cluster, tmp_path):
+    program = """
+from concurrent.futures import ThreadPoolExecutor
+
+def fit(gang):
+    ThreadPoolExecutor(1).submit(lambda n=has_died(): (wait(f"go {n}"), add(rows(1)), is_first(f"done {n}")))
+    for epoch in gang.epochs(3):
+        is_first(f"go {has_died()}"), wait(f"done {has_died()}")
+        epoch.index == 2 and die_once()
+
+dl.train(fit, workers=1, deterministic=False)
+"""
+    shared_cluster.run(f"{HELPERS}rows(0).write_parquet(TABLE){program}", tmp_path, check=False)
+    assert column(tmp_path / "table", "value") == [0, 1]
