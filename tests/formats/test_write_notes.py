@@ -13,10 +13,12 @@ from drumline.data.reruns.early_reads import Answer, AnswersNote
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.read_files import ReadFiles
 from drumline.data.reruns.write_rules import Place, Step, WriteNote
+from drumline.runtime.reruns import places
 from drumline.runtime.reruns.generators import Move
 from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.own_marks import LeftOutNote
 from drumline.runtime.reruns.places import Round
+from drumline.runtime.reruns.timeline import Entry
 
 PLACE = Place(("clean",), Step(7, 0, 12, 1, 1), Round("values", "counts", True), "lines")
 NOTES = [
@@ -99,3 +101,15 @@ def test_what_release_0_7_0_added_opens_whole():
     stored = Path(__file__).with_name("job-notes-0.7.bin").read_bytes()
     kinds = WriteNote | OnceNote | SnapshotNote | MeansNote | LeftOutNote | QueriesNote
     assert msgspec.msgpack.decode(stored, type=list[kinds]) == NOTES_OF_0_7
+
+
+ORDERED_NOTES = [
+    msgspec.structs.replace(NOTES_OF_0_7[0], sequence=["reader", "b", "a"]),
+    Entry("m", 4, "open", (), places.Place((), (), PLACE.round, 3, "above", exact="exact", has_list=True)),
+]
+
+
+def test_the_order_of_steps_and_the_exact_round_open_whole():
+    stored = Path(__file__).with_name("job-notes-0.7-order.bin").read_bytes()
+    found = msgspec.msgpack.decode(stored, type=list[WriteNote | Entry])
+    assert list(map(msgspec.structs.astuple, found)) == list(map(msgspec.structs.astuple, ORDERED_NOTES))

@@ -4,10 +4,12 @@ import datetime as dt
 import functools
 import http.server
 import threading
+import xmlrpc.server
 
 import pytest
 
 from drumline.runtime.reruns import fresh
+from tests.support.seccomp import skip_without_file_guard
 from tests.training.restarting import answer_of
 from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_rerun_values import set_clock
@@ -74,7 +76,13 @@ answer(weight())
 @open_bug("only Python's connections are watched")
 def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
     skip_without_file_guard()
-    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+
+    class WholeRange(http.server.SimpleHTTPRequestHandler):
+        def send_response(self, code):
+            super().send_response(206 if self.headers["Range"] else code)
+            self.send_header("Content-Range", "bytes 0-6/7")
+
+    handler = functools.partial(WholeRange, directory=tmp_path)
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         read, found = f"pl.scan_csv('http://127.0.0.1:{server.server_port}/rate.csv').collect().item()", []
@@ -86,16 +94,20 @@ def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
 
 
 @open_bug("only local files are guarded")
-def test_a_trial_does_not_empty_a_database(cluster):
-    program = """import sqlite3
+def test_a_trial_deletes_nothing_on_a_server(cluster):
+    scores = []
+    with xmlrpc.server.SimpleXMLRPCServer(("127.0.0.1", 0), allow_none=True) as server:
+        server.register_instance(scores)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        program = f"""import xmlrpc.client
 START, inner = time.time(), summing()
-run = lambda query: sqlite3.connect(top / "db", isolation_level=None).execute(query).fetchall()
-run("create table if not exists scores (score)")
-dl.train(lambda gang: (run("delete from scores where score"), inner(gang), START), dl.range(50), workers=1)
-again or run("insert into scores values (1)")
-lose_machine(), answer(len(run("select * from scores")))
+scores = lambda: xmlrpc.client.ServerProxy("http://127.0.0.1:{server.server_address[1]}")
+dl.train(lambda gang: (scores().clear(), inner(gang), START), dl.range(50), workers=1)
+again or scores().append(1), lose_machine(), answer()
 """
-    assert answer_of(cluster, or_refusal(program))[0] in (1, "refused")
+        answer_of(cluster, or_refusal(program))
+        server.shutdown()
+    assert scores == [1]
 
 
 @open_bug("its digits are those of the time of day")

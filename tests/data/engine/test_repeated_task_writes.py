@@ -233,7 +233,6 @@ def test_a_restarted_programs_task_does_not_repeat_its_rewrite(
         ("double()", "pass", 2),
         ("pass", "epoch.index == 1 and double()", 2),
         ("compact()", "epoch.index == 1 and in_a_task(double)", 2),
-        ("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()", 4),
         ("pass", "epoch.index == 1 and append(pl.col('fare') < 2)", 1),
         ("pass", "double('fares', f'all/e={epoch.index}'); double('all', 'out')", 1),
         ("pass", "epoch.index == 1 and append(pl.col('fare') > 0)", 1),
@@ -246,6 +245,13 @@ def test_a_restarted_gang_does_not_repeat_its_rewrite(shared_cluster, tmp_path, 
     pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet")
     shared_cluster.run(HEAD + STEPS + GANG.format(set_up, each_epoch), tmp_path)
     assert column(tmp_path / "fares", "fare") == [fare] + [99] * ("append" in each_epoch)
+
+
+def test_nor_does_it_repeat_it_in_another_epoch(shared_cluster, tmp_path):
+    pl.select(fare=1).write_parquet(tmp_path / "fares/first.parquet", mkdir=True)
+    gang = GANG.format("compact()", "epoch.index == 1 + (HERE / 'died').exists() and double()")
+    job = shared_cluster.run(HEAD + STEPS + gang, tmp_path, check=False)
+    assert "Nothing was written" in job.output and column(tmp_path / "fares", "fare") == [2]
 
 
 def test_a_restarted_gang_does_not_replace_its_rows_from_memory_by_others(shared_cluster, tmp_path):

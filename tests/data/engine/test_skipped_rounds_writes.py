@@ -37,7 +37,6 @@ for file in sorted(HERE.glob("in/*")):
     assert not job.returncode and rows_in(tmp_path) == [1, 2, 3], job.output
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_does_a_new_listing_replace_rows_that_came_through_memory(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1])
     program = """

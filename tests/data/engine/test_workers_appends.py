@@ -59,15 +59,19 @@ def test_an_append_is_made_once_or_refused(shared_cluster, tmp_path, program):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first append is of no lost step")
 def test_a_thread_of_set_up_does_not_repeat_an_append_from_before_the_checkpoint(shared_cluster, tmp_path):
     program = """
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 def fit(gang):
     ThreadPoolExecutor(1).submit(lambda n=has_died(): (wait(f"go {n}"), add(rows(1)), is_first(f"done {n}")))
-    for epoch in gang.epochs(3):
-        is_first(f"go {has_died()}"), wait(f"done {has_died()}")
-        epoch.index == 2 and die_once()
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            is_first(f"go {has_died()}"), wait(f"done {has_died()}")
+            while gang.step == 3 and not has_died():
+                with contextlib.suppress(dl.ResumeError):
+                    time.sleep(0.02), dl.load_checkpoint(HERE.name, running=True), die_once()
 
-dl.train(fit, workers=1, deterministic=False)
+dl.train(fit, dl.range(4), workers=1, name=HERE.name, checkpoint_every=2, deterministic=False)
 """
     shared_cluster.run(f"{HELPERS}rows(0).write_parquet(TABLE){program}", tmp_path, check=False)
     assert column(tmp_path / "table", "value") == [0, 1]

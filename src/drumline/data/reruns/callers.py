@@ -41,6 +41,7 @@ class Caller(NamedTuple):
     had_raised: bool = False  # A task that is retried for an exception.
     series: int = 0  # Of a gang's run, and of those that resume it.
     saved_step: int = -1  # That of the checkpoint from which a gang has gone on.
+    has_list: bool = False  # As in the program's place.
 
     @property
     def mark(self) -> str:
@@ -88,7 +89,7 @@ def current_caller(is_writing: bool = False) -> Caller:
     here = current_place()
     round, lines = here.round, digest_of(here.calls)[:16]
     if not in_worker() or not (call := runner.running):
-        return Caller((), current_keys.get(), "", None, round, lines)
+        return Caller((), current_keys.get(), "", None, round, lines, has_list=here.has_list)
     [answer] = worker_client().ask(NoteForReruns(0, call.id, b""))
     assert answer
     recalled: Recalled = pickle.loads(answer.data)

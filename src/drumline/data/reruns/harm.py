@@ -61,12 +61,10 @@ class Harm:
         heirs = (
             e for _, e in self._history.notes.values() if old.tag in e.sources and e.folder != old.folder
         )
-        if (
-            old.place.step
-            or not self._files
-            or any(e.finished and (e.keeps_rows or not e.steps) for e in heirs)
-        ):
+        if old.place.step or any(e.finished and (e.keeps_rows or not e.steps) for e in heirs):
             return False
+        if not self._files:
+            return bool(old.rows) and self._caller.has_list and old.place.lines == self._new.place.lines
         firsts = (each for each in self._history.origins(old) if each.tag not in self._origins)
         return any(each.read and each.read.fate(self._files, self._s3) == "gone" for each in firsts)
 

@@ -166,9 +166,9 @@ def _check_not_at_another_step(new: WriteNote, here: list[Earlier]) -> None:
         assert old.step and new.place.step
         if (old.lines, old.step.rank) == (new.place.lines, new.place.step.rank):
             raise ResumeError(
-                f"write_parquet: the gang was started again, and this call had added rows to {new.folder} in "
-                f"step {old.step.step}. It now comes in step {new.place.step.step}, so may add them twice. "
-                "Nothing was written. Append in fixed steps, and wait for the write in its step. To go on "
+                f"write_parquet: the gang was started again, and this call had changed {new.folder} in its "
+                f"lost step {old.step.step}. It now comes at another point, and might be applied twice. "
+                "Nothing was written. Write in fixed steps, and wait for the write in its step. To go on "
                 "now, write the table again above the loop, without the rows from gang.step on"
             )
 

@@ -50,6 +50,7 @@ class Place(Struct, frozen=True):
     lines: int = 0  # Of the script, up to the last of those.
     above: str = ""  # A digest of these lines, and of all else that `submit` sent.
     exact: str = ""  # Of the loops' variables, with those that seem to be new times or ids.
+    has_list: bool = False  # One of them holds a list, so a new listing alone may make it another round.
 
     @property
     def is_edited(self) -> bool:
@@ -133,7 +134,10 @@ def _place_at(frame: FrameType | None, is_ordered: bool, keys: tuple[str, ...] =
     counted = f"{_digest([each[0] for each in counts])}/{_digest([each[1:] for each in counts])}"
     in_round = Round(_digest(values) if loops else "", counted if counts else "", is_named)
     exact = _digest([each.exact for each in loops]) if any(each.exact for each in loops) else ""
-    return Place(keys or tuple(found_keys), tuple(calls), in_round, lines, _digest_above(lines), exact)
+    has_list = any(isinstance(value, list) for each in loops for value in each.exact)
+    return Place(
+        keys or tuple(found_keys), tuple(calls), in_round, lines, _digest_above(lines), exact, has_list
+    )
 
 
 def _digest(value: object) -> str:
