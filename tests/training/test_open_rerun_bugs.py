@@ -77,12 +77,15 @@ answer(weight())
 def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
     skip_without_file_guard()
 
-    class WholeRange(http.server.SimpleHTTPRequestHandler):
-        def send_response(self, code):
-            super().send_response(206 if self.headers["Range"] else code)
-            self.send_header("Content-Range", "bytes 0-6/7")
+    class Ranges(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self):
+            first, last = map(int, self.headers.get("Range", "bytes=0-6")[6:].split("-"))
+            self.send_response(206 if self.headers["Range"] else 200)
+            self.send_header("Content-Range", f"bytes {first}-{last}/7")
+            self.send_header("Content-Length", last + 1 - first), self.end_headers()
+            self.wfile.write((tmp_path / "rate.csv").read_bytes()[first : last + 1])
 
-    handler = functools.partial(WholeRange, directory=tmp_path)
+    handler = functools.partial(Ranges, directory=tmp_path)
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         read, found = f"pl.scan_csv('http://127.0.0.1:{server.server_port}/rate.csv').collect().item()", []
