@@ -1,7 +1,11 @@
 """A keyed job keeps its log in the backup, so that a submit on another cluster is a retry."""
 
+import contextlib
+import os
+
 import pytest
 
+from drumline.backup.places import Folder
 from drumline.control.backup.failures import PATIENCE_S
 from drumline.control.backup.job_logs import HANDOVER_S, MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
@@ -246,3 +250,27 @@ def test_a_retry_on_old_records_takes_the_calls_that_they_lack_from_the_backup(c
     cluster.work(), cluster.wait(5), sync(cluster)
     assert notes(begin(cluster)) == [b"a", b"an append"]
     assert notes(begin(Cluster(cluster.backup))) == [b"a", b"an append"]
+
+
+@pytest.mark.xfail(reason="a new leader overwrites the log unread")
+def test_the_log_exposes_old_records_though_no_node_has_heard_of_more(cluster):
+    program = begin(cluster, b"a")
+    disk = dict(cluster.records)
+    program.call(NoteCall(program.caller, 1, b"an append"))
+    cluster.restart_controller(disk), sync(cluster)
+    assert "lack some of its calls" in cluster.status().jobs[0].error
+    assert notes(begin(cluster)) == [b"a", b"an append"]
+
+
+@pytest.mark.xfail(reason="it fails")
+def test_a_part_that_goes_while_the_backup_is_listed_fails_no_listing(tmp_path, monkeypatch):
+    def walk_and_rename(*arguments, **options):
+        for each in walk(*arguments, **options):
+            with contextlib.suppress(FileNotFoundError):
+                (tmp_path / "jobs/part.new").rename(tmp_path / "jobs/part")
+            yield each
+
+    place, walk = Folder(str(tmp_path)), os.walk
+    place.write("jobs/part.new", b"abc")
+    monkeypatch.setattr(os, "walk", walk_and_rename)
+    assert place.sizes("jobs") == {"part": 3}
