@@ -252,7 +252,6 @@ def test_a_retry_on_old_records_takes_the_calls_that_they_lack_from_the_backup(c
     assert notes(begin(Cluster(cluster.backup))) == [b"a", b"an append"]
 
 
-@pytest.mark.xfail(reason="a new leader overwrites the log unread")
 def test_the_log_exposes_old_records_though_no_node_has_heard_of_more(cluster):
     program = begin(cluster, b"a")
     disk = dict(cluster.records)
@@ -262,7 +261,13 @@ def test_the_log_exposes_old_records_though_no_node_has_heard_of_more(cluster):
     assert notes(begin(cluster)) == [b"a", b"an append"]
 
 
-@pytest.mark.xfail(reason="it fails")
+def test_old_records_that_lack_the_whole_job_retry_it_under_another_id(cluster):
+    disk = dict(cluster.records)
+    cluster.submitted(), begin(cluster, b"an append")
+    cluster.restart_controller(disk), sync(cluster)
+    assert notes(begin(cluster)) == [b"an append"]
+
+
 def test_a_part_that_goes_while_the_backup_is_listed_fails_no_listing(tmp_path, monkeypatch):
     def walk_and_rename(*arguments, **options):
         for each in walk(*arguments, **options):

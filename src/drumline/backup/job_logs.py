@@ -1,16 +1,21 @@
 """The logs of keyed jobs, as docs/formats-backup.md gives them. Every method blocks."""
 
+import contextlib
+from collections.abc import Iterable
+
 import msgspec
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 
 from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
+from drumline.control.schema import CallRecord
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
     CheckKey,
     KeyFound,
     KeyKept,
     KeyLost,
+    LogAhead,
     LogOrder,
     LogOutcome,
     LogWritten,
@@ -65,7 +70,7 @@ class LogFiles:
             found.problem = f"its log in {self._place.url}/jobs/{order.key} has lost a file"
         else:
             try:
-                found.records = self._read(order, chain)
+                found.records = self._read(order, chain, order.old_secret)
             except InvalidToken:
                 found.problem = (
                     f"its log in {self._place.url}/jobs/{order.key} is damaged, or is sealed with another "
@@ -73,16 +78,18 @@ class LogFiles:
                 )
         return found
 
-    def _read(self, order: TakeKey, chain: list[LogFile]) -> dict[str, bytes]:
-        seals = MultiFernet([self._seal, *([Fernet(order.old_secret)] if order.old_secret else [])])
+    def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
+        seals = MultiFernet([self._seal, *([Fernet(old_secret)] if old_secret else [])])
         records: dict[str, bytes | None] = {}
         for file in chain:
             opened = seals.decrypt(self._place.read(file.path(order.key)))
             records |= msgspec.msgpack.decode(opened, type=dict[str, bytes | None])
         return {name: record for name, record in records.items() if record is not None}
 
-    def _write(self, order: WriteLog) -> LogWritten | KeyLost:
+    def _write(self, order: WriteLog) -> LogWritten | KeyLost | LogAhead:
         before = self._files(order)
+        if not order.files and self._is_ahead(order, list(_chain(before))):
+            return LogAhead()
         if _is_passed(order, before) or (not order.files and self._finished(order)):
             return KeyLost()
         last = max(before, default=LogFile(1, order.cluster, order.work))
@@ -103,6 +110,14 @@ class LogFiles:
             self._place.delete(old.path(order.key))
         return LogWritten(written)
 
+    def _is_ahead(self, order: WriteLog, chain: list[LogFile]) -> bool:
+        """A damaged part shows nothing, and is mended by the write."""
+        names: set[str] = set()
+        for file in (each for each in chain if each.cluster == order.cluster):
+            with contextlib.suppress(InvalidToken):
+                names |= self._read(order, [file]).keys()
+        return bool(_calls_in(names) - _calls_in(order.changes))
+
     def _add(self, order: WriteLog, file: LogFile, changes: dict[str, bytes | None]) -> dict[str, int]:
         sealed = self._seal.encrypt(msgspec.msgpack.encode(changes))
         self._place.write(file.path(order.key), sealed)
@@ -120,6 +135,11 @@ def _chain(files: dict[LogFile, int]) -> dict[LogFile, int]:
     """The parts of the newest log, in order."""
     parts = sorted(each for each in files if each.round)
     return {each: files[each] for each in parts if each.series == parts[-1].series}
+
+
+def _calls_in(names: Iterable[str]) -> set[str]:
+    """By index, since an adopted job has another id."""
+    return {name.partition("-")[2] for name in names if name.startswith(f"{CallRecord.folder}/")}
 
 
 def _names(files: dict[LogFile, int]) -> dict[str, int]:

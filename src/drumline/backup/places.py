@@ -33,8 +33,13 @@ class Folder:
                 raise error
 
         top = self._root / folder
-        paths = (Path(parent, name) for parent, _, names in os.walk(top, onerror=fail) for name in names)
-        return {str(path.relative_to(top)): path.stat().st_size for path in paths}
+        while True:  # A file that goes meanwhile may have been renamed, so it is not just left out.
+            paths = (Path(parent, name) for parent, _, names in os.walk(top, onerror=fail) for name in names)
+            try:
+                return {str(path.relative_to(top)): path.stat().st_size for path in paths}
+            except FileNotFoundError as error:
+                if os.path.islink(error.filename):
+                    raise
 
     def read(self, path: str) -> bytes:
         return (self._root / path).read_bytes()

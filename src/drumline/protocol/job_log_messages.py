@@ -52,6 +52,10 @@ class KeyLost(Struct, tag=True):
     """Another cluster has taken it."""
 
 
+class LogAhead(Struct, tag=True):
+    """It has a call that the controller's records lack, and is left as it is."""
+
+
 class KeyKept(Struct, tag=True):
     pass
 
@@ -61,4 +65,4 @@ class LogFailed(Struct, tag=True):
 
 
 LogOrder = TakeKey | CheckKey | WriteLog
-LogOutcome = KeyFound | LogWritten | KeyLost | KeyKept | LogFailed
+LogOutcome = KeyFound | LogWritten | KeyLost | KeyKept | LogAhead | LogFailed

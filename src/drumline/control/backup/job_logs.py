@@ -19,6 +19,7 @@ from drumline.protocol.job_log_messages import (
     CheckKey,
     KeyFound,
     KeyLost,
+    LogAhead,
     LogFailed,
     LogOrder,
     LogOutcome,
@@ -205,6 +206,9 @@ class JobLogs:
         def take_in(outcome: LogOutcome) -> None:
             if isinstance(outcome, KeyLost):
                 self._give_up(job, log)
+            elif isinstance(outcome, LogAhead):
+                log.is_lost = True
+                self._state.jobs.fail_for_lost_calls(job.id)
             elif isinstance(outcome, LogWritten) and outcome.files:
                 log.files, log.outline, log.confirmed, log.listings = outcome.files, outline, number, listings
                 log.records = records if job.state == "running" else {}
