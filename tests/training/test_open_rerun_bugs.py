@@ -79,7 +79,7 @@ def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
 
     class Ranges(http.server.SimpleHTTPRequestHandler):
         def do_GET(self):
-            first, last = map(int, self.headers.get("Range", "bytes=0-6")[6:].split("-"))
+            first, last = (min(int(e), 6) for e in self.headers.get("Range", "bytes=0-6")[6:].split("-"))
             self.send_response(206 if self.headers["Range"] else 200)
             self.send_header("Content-Range", f"bytes {first}-{last}/7")
             self.send_header("Content-Length", last + 1 - first), self.end_headers()

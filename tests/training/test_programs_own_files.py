@@ -51,14 +51,25 @@ is_first("failed") and sys.exit(3)
     assert seen(tmp_path) == {"model": 2}
 
 
-def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(shared_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "adding, goes_on",
+    [
+        ("append(dl.from_polars(pl.select(v=1)), 'out')", True),
+        ("append(dl.from_polars(pl.select(v=RATE)), 'out')", False),
+        ("write(dl.from_polars(pl.read_parquet(HERE / 'out').vstack(pl.select(v=1))), 'out')", False),
+    ],
+    ids=["the same row", "another row", "through memory"],
+)
+def test_a_table_keeps_its_rows_when_the_run_that_appended_is_replaced(
+    shared_cluster, tmp_path, adding, goes_on
+):
+    skip_without_file_guard()
     pl.select(v=0).write_parquet(tmp_path / "out/old.parquet", mkdir=True)
-    program = (
-        "dl.train(lambda gang: append(dl.from_polars(pl.select(v=1)), 'out') or {}, workers=1, name='m')"
-    )
+    program = f"dl.train(lambda gang: {adding} or RATE, workers=1, name=HERE.name), sys.exit(3)"
     for rate in 1, 2:
-        job = run(shared_cluster, tmp_path, program.format(rate) + "\nsys.exit(3)", "retry", "")
-    assert rows_in(tmp_path) == [0, 1] and is_refused(job) and "remove it" not in job.output
+        job = run(shared_cluster, tmp_path, f"RATE = {rate}\n{program}", "retry", "")
+    assert rows_in(tmp_path) == [0, 1] and "remove it" not in job.output
+    assert job.returncode == 3 if goes_on else is_refused(job), job.output
 
 
 CUT_OFF = """from drumline.runtime.reruns import file_watch

@@ -125,6 +125,17 @@ class Ledger:
     def has_written(self, path: str) -> bool:
         return is_part(path) and tag_in(path) in self._history.notes
 
+    def has_rewritten(self, path: str) -> bool:
+        """Whether the job left that file by a write over its own input, none of it through memory."""
+        if not self.has_written(path):
+            return False
+        notes = self._history.notes
+        own = notes[tag_in(path)][1]
+        others = (notes[tag][1] for tag in self._history.tags[own.folder][:])
+        return own.kind == "rewrite" and not any(
+            e.kind == "plain" and e.rows and e.replaces_rows for e in others
+        )
+
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return {tag for tag in tags if tag in self._history.notes}
 

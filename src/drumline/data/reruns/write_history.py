@@ -51,12 +51,13 @@ class WriteHistory:
             has_grown = bool(old.outside) and old.outside <= note.outside
             return old.rows == note.rows and (old.other_files == note.other_files or has_grown)
 
-        tags = self._by_call.get(_moment(note), ()) if self.log.earlier or self.log.replaced_runs else ()
+        tags = self._by_call.get(_moment(note), ()) if self.log.earlier or self.log.successors else ()
         return self._ahead((tag for tag in tags if has_input(self.notes[tag][1])), caller)
 
     def _ahead(self, tags: Iterable[str], caller: Caller) -> list[Earlier]:
-        """For a gang, only those of its own run and of the runs that are trained again."""
-        runs = {caller.step and caller.step.run, *self.log.replaced_runs}
+        """For a gang, only those of its own run and of the runs that it replaces."""
+        own = caller.step and caller.step.run
+        runs = {own, *(old for old, new in self.log.successors.items() if new == own)}
         found = (self.seen_by(caller, tag) for tag in tags)
         return [e for e in found if e.is_ahead and (e.note.place.step and e.note.place.step.run) in runs]
 
@@ -73,12 +74,15 @@ class WriteHistory:
         (index, note), other, log = self.notes[tag], self.callers.get(tag), self.log
         theirs, ours = note.place.step, caller.step
         is_ahead = caller.replaces(other) if other else log.is_unclaimed(index)
-        is_of_lost_step = False
+        is_of_lost_step = is_replaced = False
         if theirs and ours and theirs.run == ours.run:  # It goes on from its checkpoint.
             is_of_lost_step = is_ahead and theirs.step + theirs.is_in_batch > caller.saved_step
             is_ahead = is_ahead and theirs.step >= ours.step
-        elif ours and (last := other.step if other else theirs) and last.run in log.replaced_runs:
-            is_ahead = True
+        elif theirs and ours and log.successors.get(theirs.run) == ours.run:
+            is_replaced = True
+            has_come = other and other.step and other.step.run == ours.run
+            first_step = ours.step if has_come else min(ours.step, caller.saved_step)
+            is_ahead = (is_ahead or not has_come) and theirs.step >= first_step
         elif theirs and not other and (run := self._runs.get(theirs.run)) is not None:
             is_ahead = is_ahead and log.is_unclaimed(run)
         is_by_another_call = bool(other and log.is_kept and not (other.root and other.root == caller.root))
@@ -90,6 +94,7 @@ class WriteHistory:
             is_kept_by_once=not other and not recorded_results(log).keys().isdisjoint(note.keys),
             is_of_caller=bool(other) and is_ahead,
             is_passed=bool(other and other.lineage == caller.lineage),
+            is_of_replaced_run=is_replaced,
             is_of_lost_step=is_of_lost_step,
         )
 

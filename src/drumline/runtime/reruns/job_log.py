@@ -49,7 +49,7 @@ class JobLog:
         self.queries_begun = 0  # By this attempt, those of `train` included.
         self.has_begun_run = False  # This attempt has made a `train` call that no earlier one had.
         self.trials: set[int] = set()  # Digests of the runs that only try a label, and may write no rows.
-        self.replaced_runs: set[int] = set()  # Digests of those that this attempt trains again.
+        self.successors: dict[int, int] = {}  # By a run's digest, that of the one which now has its place.
         self.own_runs: dict[str, str] = {}  # By name, the last finished run that this attempt has come to.
         self.last_write: dict[str, int] = {}  # By folder, the index of the last that this attempt came to.
         self._written: set[str] = set()  # The folders that this attempt or its workers have written.

@@ -89,6 +89,7 @@ class _Call:
         self._log, self._session, self._names = log, log.session, names_of(log)
         self._call, self._runs = Call(log, fn, spec), stored_runs_of(log)
         self._tried_at = math.inf  # When first steps last ran again, which may have left files.
+        self._slot: float | None = None  # Of an earlier run of this call, if it begins another.
         warn_of_new_values(log, "train", spec.name, spec.plans.values())
         with self._names.lock:
             self._here = here = self._names.entry_for(spec.name)
@@ -347,9 +348,8 @@ class _Call:
         )
         with self._names.lock:
             self._matcher.check_twins()  # Another thread may have come first.
-            if (old := replaced or self._matcher.line.counterpart(entry)) and old.is_sure:
-                in_slot = (each for each in self._matcher.line.entries if each.slot == old.slot)
-                log.replaced_runs.update(run_digest(each.run) for each in in_slot)
+            old = replaced or self._matcher.line.counterpart(entry)
+            self._slot = old.slot if old and old.is_sure else None
             entry.slot, entry.state = replaced.slot if replaced else index, "open"
             self._matcher.line.begin(entry, replaced)
             self._runs.present.append(stored)
@@ -420,6 +420,7 @@ class _Call:
         def watch(coordinator: Coordinator) -> None:
             async def confirm_run(inputs: Inputs) -> None:
                 entry.run = coordinator.run_id
+                self._follow_forerunners(entry)
                 await confirm(inputs)
 
             coordinator.check.on_record, coordinator.confirm = note_first_step, confirm_run
@@ -433,6 +434,12 @@ class _Call:
                 raise
             self._note_end(stored, used, [e for e in used.lost(before) if not ledger_of(log).has_written(e)])
         return finished
+
+    def _follow_forerunners(self, entry: Entry) -> None:
+        """Its writes are compared with theirs."""
+        runs = {each.run for each in self._matcher.line.entries[:] if each.slot in (entry.slot, self._slot)}
+        runs |= {each.call.run or "" for each in self._matcher.gone if entry.is_sure}
+        self._log.successors |= dict.fromkeys(map(run_digest, runs - {entry.run}), run_digest(entry.run))
 
     @contextlib.contextmanager
     def _ending(self, stored: Stored, entry: Entry) -> Iterator[None]:
