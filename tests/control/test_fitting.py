@@ -124,3 +124,33 @@ def test_a_new_leader_waits_for_a_busy_program_that_holds_a_group():
     bench.restart_controller()
     bench.wait(100)
     program.reconnect().result()
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+def test_a_queued_gang_whose_memory_grows_gets_no_slot_twice():
+    bench = Bench(nodes=0)
+    for id in "n0", "n1", "n2":
+        add(bench, id, 2, worker_bytes=4)
+    train(first := bench.program(), 6)
+    program = bench.program()
+    opening = messages.OpenRun(program.caller, 0, None, 4, 1, TRAINS, False, memory=2)
+    program.admit(program.call(opening))
+    admission = program.admit(program.call(replace(opening, memory=4)))
+    first.call(messages.CloseJob(first.caller, "finished"))
+    bench.wait(1)
+    assert all(sum(lease.slots for lease in node.leases) <= 2 for node in bench.nodes.values())
+    with pytest.raises(GangRefusedError, match="can never fit"):
+        admission.result()
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+def test_a_gang_that_waits_for_a_lasting_group_holds_no_other_back():
+    """The group's job may be waiting for that other, as for its child process."""
+    bench = Bench()
+    holder, large, child = (bench.program() for _ in range(3))
+    holder.admit(holder.open_run(1)).result()
+    train(large, 8)
+    bench.wait(20)
+    train(child, 2)
+    bench.wait(20)
+    assert child.admitted.done and not large.admitted.done

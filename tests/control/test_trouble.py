@@ -2,6 +2,7 @@
 
 import pytest
 
+from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain
 from drumline.protocol.move_messages import CouldSpread
@@ -87,3 +88,34 @@ def test_a_gang_may_spread_to_a_crashing_node_of_which_this_leader_has_not_heard
     program.call(messages.AdmitGang(program.caller, run.id, -1, None, sizes=(2, 3)))
     bench.register("n2")
     assert program.call(CouldSpread(messages.AdmitGang(program.caller, run.id, 0, None, crashing=["n0"])))
+
+
+def states(bench):
+    return [node.state for node in bench.status().nodes]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+def test_a_node_whose_store_is_stuck_counts_as_lost_until_its_disk_answers():
+    program = (bench := Bench()).program()
+    [sick] = nodes_of(admit_past(program, 1, [], run := program.open_run(1, terms={"seed": "0"})))
+    bench.nodes[sick].ailments = messages.Ailments("does not answer", is_stuck=True)
+    bench.wait(1)
+    again = admit_past(program, 1, [], run, after=0)
+    with pytest.raises(ClusterUnavailableError, match="its store waits for a disk"):
+        bench.register(sick).result()
+    bench.wait(5)
+    assert states(bench).count("dead") == 1 and sick not in nodes_of(again)
+    bench.nodes[sick].ailments = messages.Ailments()
+    bench.register(sick).result()
+    assert "dead" not in states(bench)
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("nodes, hung", [(1, 1), (4, 3), (4, 4)])
+def test_a_stall_of_most_disks_is_waited_out(nodes, hung):
+    bench = Bench(nodes)
+    for is_stuck in False, True:
+        for node in list(bench.nodes.values())[:hung]:
+            node.ailments = messages.Ailments("does not answer", is_stuck=is_stuck)
+        bench.wait(20)
+    assert "dead" not in states(bench)
