@@ -126,7 +126,6 @@ def test_a_new_leader_waits_for_a_busy_program_that_holds_a_group():
     program.reconnect().result()
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_a_queued_gang_whose_memory_grows_gets_no_slot_twice():
     bench = Bench(nodes=0)
     for id in "n0", "n1", "n2":
@@ -143,7 +142,6 @@ def test_a_queued_gang_whose_memory_grows_gets_no_slot_twice():
         admission.result()
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_a_gang_that_waits_for_a_lasting_group_holds_no_other_back():
     """The group's job may be waiting for that other, as for its child process."""
     bench = Bench()

@@ -94,7 +94,6 @@ def states(bench):
     return [node.state for node in bench.status().nodes]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_a_node_whose_store_is_stuck_counts_as_lost_until_its_disk_answers():
     program = (bench := Bench()).program()
     [sick] = nodes_of(admit_past(program, 1, [], run := program.open_run(1, terms={"seed": "0"})))
@@ -110,7 +109,6 @@ def test_a_node_whose_store_is_stuck_counts_as_lost_until_its_disk_answers():
     assert "dead" not in states(bench)
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("nodes, hung", [(1, 1), (4, 3), (4, 4)])
 def test_a_stall_of_most_disks_is_waited_out(nodes, hung):
     bench = Bench(nodes)

@@ -45,6 +45,7 @@ class Injector:
         self._dead = set()  # For good.
         self._lost = set()  # Machines that have been gone, or lost their disks.
         self._old_disks = {}
+        self._hung = set()  # Their processes cannot end, nor can their files be changed.
 
     def run(self):
         """Return once the program has ended, and all that was to be healed has been."""
@@ -118,7 +119,7 @@ class Injector:
             return [self._old_disks[fault][0]]
         if fault.point != END:
             record.refresh()
-        up = [id for id in self.machines if is_running(self._cluster.pid(id))]
+        up = [id for id in self.machines if is_running(self._cluster.pid(id)) and id not in self._hung]
         processes = {id: outside.descendants(self._cluster.pid(id)) for id in up}
         driver = record[Called][-1].pid
         driver_on = next((id for id in up if driver in processes[id]), CLIENT)
@@ -200,6 +201,9 @@ class Injector:
             (sickness := contextlib.ExitStack()).enter_context(
                 SICKNESSES[fault.kind](self._cluster, *victims)
             )
+            if fault.kind == "hung disk":
+                self._hung.update(victims)
+                sickness.callback(self._hung.difference_update, victims)
             self._after(fault, sickness.close)
         elif fault.kind == "resets":
             self._reset(fault, victims)
@@ -238,6 +242,8 @@ class Injector:
             shutil.copytree(self._old_disks[fault][1], disk)
         if kind == "corrupt":
             _corrupt(disk, random.Random(fault.pick))
+        if kind == "damaged file":
+            _change_a_digit(disk / "node.json", random.Random(fault.pick))
         if for_good:
             self._dead.add(first)
         else:
@@ -345,6 +351,13 @@ class Injector:
 def _wake(process):
     with contextlib.suppress(psutil.NoSuchProcess):
         process.resume()
+
+
+def _change_a_digit(path, rng):
+    """So that it still parses."""
+    data = bytearray(path.read_bytes())
+    data[rng.choice([at for at, byte in enumerate(data) if chr(byte).isdigit()])] ^= 1
+    path.write_bytes(data)
 
 
 def _corrupt(disk, rng):

@@ -24,22 +24,26 @@ from pathlib import Path
 
 import msgspec
 
+from tests.faults import outside
 from tests.faults.checkers import RECOVERY_S, recoveries_s
 from tests.faults.hosts import Hosts
 from tests.faults.injector import Injector
 from tests.faults.record import Began, Called, Copied, Injected, Sampled, Stepped, Trained
 from tests.faults.schedule import (
+    AILMENTS,
     draw,
+    draw_with_ailments,
     draw_with_links,
     draw_with_move,
     draw_with_replicas,
     draw_with_resets,
     draw_with_sickness,
 )
-from tests.faults.sickness import SICKNESSES, SickHosts
+from tests.faults.sickness import SICKNESSES, HostsWithDisks, SickHosts
 from tests.faults.trial import RESIZING, SMALL, TABLES, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
+from tests.support.waiting import wait_for
 
 TOO_LATE = "after train returned"
 MOVE_S = 2  # From a new copy's start, about until it has taken over.
@@ -73,6 +77,8 @@ def run_seed(seed, job, folder, draw=draw):
     job = replace(job, replicas=schedule.replicas)
     print(schedule)
     hosts = SickHosts if any(fault.kind in SICKNESSES for fault in schedule.faults) else Hosts
+    if has_ailments := any(fault.kind in AILMENTS for fault in schedule.faults):
+        hosts = HostsWithDisks
     with contextlib.closing(hosts(folder, **shape) if schedule.namespaces else Cluster(folder)) as cluster:
         cluster.up(**{} if schedule.namespaces else shape)
         with Trial(cluster, job, holds=schedule.holds, **options) as trial:
@@ -80,6 +86,8 @@ def run_seed(seed, job, folder, draw=draw):
             try:
                 injector.run()
                 trial.finish()
+                if has_ailments:
+                    wait_for(lambda: _has_all_copies(trial), "three copies of each finished run")
             except Exception:
                 outcome.problems["run"] = [traceback.format_exc()]
             outcome.problems |= trial.violations()
@@ -95,6 +103,13 @@ def run_seed(seed, job, folder, draw=draw):
                 _tell_story(trial)
     outcome.seconds = time.monotonic() - began
     return outcome
+
+
+def _has_all_copies(trial):
+    found = Counter(copy for disk in trial.disks.values() for copy in outside.copies_on(disk))
+    finished = [gang for gang in trial.cluster.status()["gangs"] if gang["state"] == "finished"]
+    whole = {(copy.owner, copy.step) for copy, count in found.items() if count >= 3}
+    return {(gang["run"], gang["saved_step"]) for gang in finished if gang["saved_step"]} <= whole
 
 
 def _first_traceback(log):
@@ -224,11 +239,12 @@ def main():
     parser.add_argument("--links", action="store_true", help="break only links, in every way and for longer")
     parser.add_argument("--resets", action="store_true", help="reset any connections, inside hosts too")
     parser.add_argument("--sick", action="store_true", help="leave nodes alive, but slow, full or failing")
+    parser.add_argument("--ailments", action="store_true", help=", ".join(AILMENTS))
     parser.add_argument("--tables", action="store_true", help="give the model sharded tables")
     args = parser.parse_args()
     drawing = draw_with_move if args.moves else draw_with_links if args.links else draw
     drawing = draw_with_replicas if args.replicas else draw_with_sickness if args.sick else drawing
-    drawing = draw_with_resets if args.resets else drawing
+    drawing = draw_with_resets if args.resets else draw_with_ailments if args.ailments else drawing
 
     scratch, began, outcomes = Path(tempfile.mkdtemp(prefix="drumline-faults-")), time.monotonic(), []
     print(f"Runs that fail or stall are kept in {scratch}", flush=True)

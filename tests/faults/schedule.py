@@ -51,6 +51,7 @@ LINKS_WITH_THREE = {("cut partly", "controller"): 3, ("cut by resets", "two cont
 # The last are long enough for TCP to back off, and for its keepalives to give up.
 LINK_DURATIONS_S = (0.5, 3), (3, 12), (12, 20), (26, 36)
 SICKNESSES = "short of memory", "stalled", "full disk", "slow link"
+AILMENTS = "hung disk", "failed starts", "cancelled drain", "damaged file"
 
 
 @dataclass(frozen=True)
@@ -177,3 +178,22 @@ def draw_with_resets(seed, steps, epochs):
         for fault in (first, *schedule.faults[1:3])
     ]
     return replace(schedule, namespaces=True, memory=TIGHT, load=True, faults=tuple(faults))
+
+
+def draw_with_ailments(seed, steps, epochs):
+    """Each of `AILMENTS` strikes once, and is cured. The rows overflow the stores."""
+    schedule, rng = draw(seed, steps, epochs), random.Random(f"ailments {seed}")
+    points = None, *sorted(rng.sample(range(1, steps), len(AILMENTS) - 1))
+    faults = [
+        Fault(
+            kind,
+            "node",
+            point,
+            0,
+            round(rng.uniform(3, 45 if kind == "hung disk" else 12), 3),
+            False,
+            rng.getrandbits(32),
+        )
+        for kind, point in zip(rng.sample(AILMENTS, len(AILMENTS)), points, strict=True)
+    ]
+    return replace(schedule, namespaces=True, memory=TIGHT, faults=tuple(faults))

@@ -12,6 +12,7 @@ import psutil
 from drumline.node.warm_parent import OOM_SCORES
 from tests.faults import outside
 from tests.faults.hosts import Hosts
+from tests.support.disks import Disks
 
 SPILL_BYTES = 256 * 2**20
 SLOW_MBIT = 4
@@ -28,6 +29,20 @@ class SickHosts(Hosts):
             f"umask 77 && mkdir -p {folder} && mount -t tmpfs -o size={SPILL_BYTES},mode=700 none {folder}"
         )
         return [*super()._on(id), "unshare", "--mount", "sh", "-c", mount + ' && exec "$@"', "sh"]
+
+
+class HostsWithDisks(Hosts):
+    """Each node has a disk of its own, which can hang."""
+
+    def __init__(self, *args, **options):
+        super().__init__(*args, **options)
+        self.undoing = contextlib.ExitStack()  # So that a failed run leaves none hanging.
+        self.disks = Disks(self.dir, [id for id in self.machines if id.startswith("n")])
+        self.undoing.callback(self.disks.close)
+
+    def close(self):
+        self.undoing.close()
+        super().close()
 
 
 @contextlib.contextmanager
@@ -85,7 +100,33 @@ def slow_link(cluster, node, mbit=SLOW_MBIT):
     cluster.namespace(node).tc("qdisc delete dev eth0 root")
 
 
+def hung_disk(cluster, node):
+    (hanging := contextlib.ExitStack()).enter_context(cluster.disks.hung(node))
+    return cluster.undoing.enter_context(hanging)
+
+
+def failed_starts(cluster, node):
+    def kill_forkers():
+        with contextlib.suppress(psutil.Error):
+            for child in psutil.Process(cluster.pid(node)).children():
+                if "drumline.node.warm_parent" in child.cmdline():
+                    child.kill()
+
+    return _repeating(kill_forkers, 0.02)
+
+
+@contextlib.contextmanager
+def cancelled_drain(cluster, node):
+    draining = cluster.start_cli("drain", node)
+    yield
+    draining.kill()
+    cluster.cli("drain", "--cancel", node, check=False)  # The node may be starting again, which cancels it.
+
+
 SICKNESSES = {
+    "hung disk": hung_disk,
+    "failed starts": failed_starts,
+    "cancelled drain": cancelled_drain,
     "short of memory": short_of_memory,
     "stalled": stalled,
     "full disk": full_disk,

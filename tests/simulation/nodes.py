@@ -6,9 +6,11 @@ import zlib
 
 from msgspec.structs import replace
 
+from drumline.errors import ClusterUnavailableError
 from drumline.node.leases import LeaseTable
 from drumline.node.membership import Joins
 from drumline.protocol.control_messages import (
+    Ailments,
     CopyLost,
     DriverEnded,
     Heartbeat,
@@ -46,7 +48,7 @@ class Node(Client):
         super().__init__(cluster)
         self.info, self.disk = info, disk
         self.leases, self._joins = LeaseTable(), Joins()
-        self.drivers = {}
+        self.drivers, self.ailments = {}, Ailments()
         self._is_beating, self._sample = False, None
         self._beat()
         self._report_unnoted()
@@ -68,9 +70,17 @@ class Node(Client):
             disk.cluster, disk.term = leader.cluster, leader.term
         copies = [HeldCopy(artifact, revision) for artifact, revision in disk.copies.items()]
         leases = list(self.leases.held.values())
-        incarnation = yield Register(
+        report = Register(
             self.info, 0, "", {}, disk.cluster, disk.term, leases, list(self.drivers), copies, disk.witness
         )
+        report.ailments = self.ailments
+        try:
+            incarnation = yield report
+        except ClusterUnavailableError:
+            if not report.ailments.is_stuck:
+                raise
+            link.cut()
+            yield math.inf
         self._joins.note(leader.term, self.world.now)
         if not follows:
             self.link.cut()
@@ -93,6 +103,11 @@ class Node(Client):
     def lose_copy(self, artifact):
         del self.disk.copies[artifact]
         self.notify(CopyLost(artifact))
+
+    def _carry_out(self, link, order):
+        if self.ailments.disk and type(order) is not Assign:
+            return self.after(HEARTBEAT_S, self._carry_out, link, order)
+        return super()._carry_out(link, order)
 
     def obey(self, order):
         if order.term < self.disk.term:
@@ -137,7 +152,7 @@ class Node(Client):
                 self.drivers[caller] = self.cluster.driver_class(self.cluster, workload, caller, self)
 
     def _beat(self):
-        for id in self.leases.expired(self.world.now):
+        for id in self.leases.expired(math.inf if self.ailments.workers else self.world.now):
             self.end_lease(id)
         if self.greeted and not self._is_beating:
             self._is_beating = True
@@ -146,7 +161,7 @@ class Node(Client):
 
     def _heartbeat(self):
         try:
-            heard = yield Heartbeat(0, 0, sample=self._sample)
+            heard = yield Heartbeat(0, 0, sample=self._sample, ailments=self.ailments)
             figure = (
                 1 + zlib.crc32(f"{self.info.id} {self.world.now}".encode()) % 4
             )  # Draws no random number.

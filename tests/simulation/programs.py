@@ -64,6 +64,8 @@ class Operator(Client):
             yield request
         except Error as error:
             self.world.log("refused:", error)
+            return False
+        return True
 
 
 class Driver(Client):

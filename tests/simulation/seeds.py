@@ -1,5 +1,6 @@
 """Runs seeds."""
 
+from tests.simulation.ailing_cluster import AilingCluster
 from tests.simulation.broken_links import BrokenLinks
 from tests.simulation.cluster import Cluster
 from tests.simulation.copies import Copies
@@ -13,7 +14,7 @@ from tests.simulation.sick_nodes import SickNodes
 from tests.simulation.store import Store
 
 MOVING_EVERY, RESIZING_EVERY, LINKS_EVERY, SHARED_EVERY = 3, 6, 6, 6  # A cluster is most of a seed's time.
-SICK_EVERY = 6
+SICK_EVERY = AILING_EVERY = 6
 
 
 def simulate(seed, trace=False):
@@ -36,6 +37,8 @@ def simulate(seed, trace=False):
         BrokenLinks(seed, trace).run()
     if seed % SHARED_EVERY == 4:
         SharedCluster(seed, trace).run()
+    if seed % AILING_EVERY == 5:
+        AilingCluster(seed, trace).run()
 
 
 def failure_of(seed):

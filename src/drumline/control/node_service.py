@@ -17,6 +17,7 @@ from drumline.protocol.insight_messages import NoteOutput, NoteStacks
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
+STUCK = "its store waits for a disk that does not answer"
 
 
 class NodeService:
@@ -71,6 +72,8 @@ class NodeService:
             cause = "it was shut down before this leader began" if was_stopped else "it has started again"
             self.node_died(id, cause, was_stopped)
         if not is_continuing:
+            if membership.does_without(id, request.ailments):
+                raise ClusterUnavailableError(f"node {id} is kept out while {STUCK}")
             self._jobs.check_newcomer(id, request.versions)
             if (former := membership.former_id(request)) and former in membership.expected:
                 self.node_died(former, "it has started again under another id")
@@ -82,9 +85,10 @@ class NodeService:
             self._jobs.tell_all(NodesChanged([info], []))
         self._outbox.when_durable(lambda: self._accept_report(member, request, is_continuing))
 
-    def fell_silent(self, id: str) -> None:
+    def give_up(self, id: str, cause: str) -> None:
+        """On a node that may still run."""
         self.hold_successors_back(id)
-        self.node_died(id, "it fell silent", ends_processes=True)  # On a lone host, tasks have no lease.
+        self.node_died(id, cause, ends_processes=True)  # On a lone host, tasks have no lease.
 
     def hold_successors_back(self, id: str) -> None:
         """It may be paused or cut off, so what takes over from its processes waits until those have ended."""

@@ -135,6 +135,7 @@ class Runs:
             if gang.record.memory != request.memory and not gang.record.live:
                 gang.record.slots_per_worker, gang.record.memory = self._need_of(request)
                 self._outbox.save(gang.record)
+                self._generations.leave_queue(gang.record.id, FencedError("its memory has changed"))
             if not gang.record.saved and gang.record.terms != request.terms:
                 gang.record.terms = request.terms
                 self._outbox.save(gang.record)

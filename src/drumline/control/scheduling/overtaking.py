@@ -26,10 +26,8 @@ def coming_free(
     actors: Counter[Machine] = Counter()
     for held in firm:
         lease = held.lease
-        if lease.kind == "actor":
+        if lease.kind == "actor" or lease.in_group:  # Its job may wait for any other, such as its child's.
             may_wait = True
-        elif held.lease.in_group:
-            may_wait = lease.caller.job in queued
         else:  # Training ends by itself, unless a member waits for a gang of its own.
             may_wait = queued.get(lease.caller.job, False) and lease.pool in lending
         if not may_wait or now - held.granted_at < YOUNG * waited_s:

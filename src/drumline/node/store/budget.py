@@ -59,6 +59,7 @@ class Budget:
 
     def __init__(self, capacity: int) -> None:
         self.spilled_bytes = 0
+        self.unwritten: set[int] = set()  # The extents that are on their way to the disk.
         spared = min(int(max(capacity - LARGE_BYTES, 0) * EXECUTORS_SHARE), LARGE_BYTES)
         self._free = FreeSpace(capacity - spared)
         self._capacity = self._free.bytes
@@ -97,6 +98,7 @@ class Budget:
     def seal(self, extent: Extent) -> None:
         assert extent.keep is not None
         extent.named = True
+        self.unwritten.discard(extent.id)
         if extent.offset is not None:
             self._resident[extent.keep][extent] = None
 
@@ -122,6 +124,7 @@ class Budget:
 
     def spill_ended(self, extent: Extent, written: bool) -> list[Effect]:
         extent.spilling = False
+        self.unwritten.discard(extent.id)
         self._leaving_bytes -= rounded(extent.size)
         self._disk_is_full |= not written
         if written:
@@ -140,6 +143,7 @@ class Budget:
                     break
                 if not extent.memory_only:
                     self._place_on_disk(extent)
+                    self.unwritten.add(extent.id)
             placed = extent.on_disk or extent.offset is not None
             effects.append(Effect(Do.GRANT if placed else Do.REFUSE, self._waiting.popleft()))
         return effects
@@ -200,6 +204,7 @@ class Budget:
             self._reclaim(victim)
             return Effect(Do.FORGET, victim)
         victim.spilling = True
+        self.unwritten.add(victim.id)
         self._leaving_bytes += rounded(victim.size)
         return Effect(Do.SPILL, victim)
 
@@ -215,6 +220,7 @@ class Budget:
                 self._object_bytes -= rounded(extent.size)
         if extent.on_disk and not extent.named:
             extent.on_disk = False
+            self.unwritten.discard(extent.id)
             self.spilled_bytes -= extent.size
             return [Effect(Do.UNLINK, extent)]
         return []

@@ -73,6 +73,9 @@ class StoreService:
     def spilled_bytes(self) -> int:
         return self._space.budget.spilled_bytes
 
+    def unwritten(self) -> set[int]:
+        return self._space.budget.unwritten
+
     def add_routes(self, routes: Routes) -> None:
         routes.add(m.FindArena, lambda *_: m.Arena(self._space.arena_path, self._space.label))
         routes.add(m.OpenStore, self._clients.open)
