@@ -4,6 +4,7 @@ Polars allocates from jemalloc, and NumPy and Arrow from glibc. Each keeps freed
 slow, so together they hold the sum of their peaks. See journal/executor-memory.md.
 """
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -21,6 +22,7 @@ from drumline import linux
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
 NODE_BYTES = 66 * 2**20  # The node, the warm parent and the libraries' code, which its slots share.
 MARGIN_BYTES = 32 * 2**20  # For pages that are copied from the parent, and growth between two checks.
+IDLE_WORKER_BYTES = 50 * 2**20  # A small member or a relay, with its watcher.
 UNLENT_BYTES = MOST_BORROWED_BYTES = 128 * 2**20
 GROWTH_BYTES_PER_S = 2**30  # About as fast as the kernel gives fresh pages.
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.01, 0.5
@@ -67,12 +69,23 @@ def start_limiting(slots: int, unused_store_bytes: Callable[[], int]) -> None:
     """The promise is for the store and the slots together, so these may have what the store does not use."""
     linux.use_one_heap()  # Each thread's own would keep its own peak.
     least_bytes = linux.anonymous_bytes() + SLOT_BYTES - NODE_BYTES // slots - MARGIN_BYTES
+    count_workers = _worker_counter()
 
     def limit() -> int:
         lent_bytes = max(unused_store_bytes() - UNLENT_BYTES, 0) // slots
-        return least_bytes + min(lent_bytes, MOST_BORROWED_BYTES)
+        # Members that have lent their slots stay in memory, and relays have none.
+        owed_bytes = max(count_workers() - slots, 0) * IDLE_WORKER_BYTES // slots
+        return least_bytes + min(lent_bytes - owed_bytes, MOST_BORROWED_BYTES)
 
     threading.Thread(target=_keep_within, args=[limit], daemon=True).start()
+
+
+def _worker_counter() -> Callable[[], int]:
+    """Of this worker and the others that its parent has forked, where the kernel lists them."""
+    with contextlib.suppress(OSError):
+        file = os.open(f"/proc/{os.getppid()}/task/{os.getppid()}/children", os.O_RDONLY)
+        return lambda: len(os.pread(file, 4096, 0).split())
+    return lambda: 0
 
 
 def _keep_within(limit: Callable[[], int]) -> None:
