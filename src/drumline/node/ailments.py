@@ -42,10 +42,13 @@ class Checkup:
             waits: dict[int, int] = {}
             while not (await asyncio.wait([probe], timeout=LOOK_S))[0]:
                 looks, done = looks + 1 if done == work_done() else 0, work_done()
+                if self._is_stuck:  # Reads may still get done.
+                    continue
                 if looks >= SILENT_LOOKS or self.disk == "does not answer":
                     self._note_disk("does not answer" if looks >= SILENT_LOOKS else None)
                 waits = {each: waits.get(each, 0) + 1 for each in unwritten() if looks >= SILENT_LOOKS}
-                self._is_stuck |= max(waits.values(), default=0) >= STUCK_LOOKS
+                self._is_stuck = max(waits.values(), default=0) >= STUCK_LOOKS
+            self._is_stuck = False
             self._note_disk(probe.result())
             await asyncio.sleep(LOOK_S if self.disk else PROBE_INTERVAL_S)
 
@@ -53,7 +56,6 @@ class Checkup:
         if ailment != self.disk:
             log.warning("the disk of %s %s", self._folder, ailment or "works again")
         self.disk = ailment
-        self._is_stuck &= ailment == "does not answer"
 
 
 def _probe(folder: Path) -> DiskAilment | None:
