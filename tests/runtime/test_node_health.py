@@ -1,9 +1,14 @@
 """Who is blamed for a failed read, and how many nodes may be shunned."""
 
+import asyncio
+import random
+from types import SimpleNamespace
+
 import pytest
 
 from drumline.runtime.nodes import health as node_health
 from drumline.runtime.nodes.health import NodeHealth, Trouble
+from drumline.runtime.nodes.links import NodeLinks
 
 NODES = [f"n{at}" for at in range(50)]
 
@@ -91,10 +96,22 @@ def test_the_cap_is_lifted_only_when_it_has_stopped_all_work_for_a_minute(has_pr
     assert len(health.avoided) == count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="for a minute, a split looks like load")
-def test_one_side_of_a_split_network_is_shunned_within_half_a_minute():
+def smaller_side(is_down):
+    async def probe(pair):
+        return is_down(*pair)
+
+    links = SimpleNamespace(_is_down=probe, _cluster=SimpleNamespace(nodes=NODES))
+    return asyncio.run(NodeLinks.smaller_side(links, NODES[0], NODES[-1]))
+
+
+@pytest.mark.parametrize("late_share", [0, 0.1, 0.5, 0.9, 1])
+def test_probes_that_time_out_under_load_prove_no_split(late_share):
+    rng = random.Random(0)
+    assert not smaller_side(lambda *pair: pair == (NODES[0], NODES[-1]) or rng.random() < late_share)
+
+
+def test_one_side_of_a_split_network_is_shunned_at_once():
     health = NodeHealth()
-    for now in range(31):
-        for node in NODES[:25]:
-            health.shun(Trouble(node, "", True), NODES, now)
+    for node in smaller_side(lambda one, other: (one in NODES[:25]) != (other in NODES[:25])):
+        health.shun(Trouble(node, "", True, is_proven=True), NODES, 0)
     assert len(health.avoided) == 25

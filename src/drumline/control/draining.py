@@ -85,7 +85,7 @@ class Draining:
             progress.remainders = remainders
         self._round += 1
         for peer in peers:
-            self._outbox.notify(peer, Vacate(nodes, self._round))
+            self._outbox.notify(peer, Vacate(nodes, self._round, self._membership.with_hung_disks()))
 
     def _vacate(self, machine: Machine, saved_before: dict[str, Artifact | None]) -> Iterator[Remainder]:
         node = machine.info.id

@@ -31,6 +31,7 @@ class Vacate(Request[None], id=321):
 
     nodes: list[str]
     round: int
+    hung: list[str] = []  # The nodes whose disks do not answer.
 
 
 class Vacating(Request[None], id=322):

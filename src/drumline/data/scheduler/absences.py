@@ -21,6 +21,7 @@ SLOW_LINK_RETRY_S = 10.0
 # A store that refuses a connection has ended, and the controller is about to say so.
 DEATH_NEWS_S, NEWS_POLL_S = 0.25, 0.01
 PORT_POLL_S = 0.2
+SPLIT_SEARCH_S = 10.0  # Between two.
 
 
 class Absences:
@@ -38,6 +39,7 @@ class Absences:
         self._health, self._list_objects = session.health, list_objects
         self._waits: dict[str, asyncio.Task[None]] = {}
         self._probes: dict[NodeInfo, asyncio.Task[bool]] = {}
+        self._next_search_at = 0.0
         session.shunning.on_shun.append(self._stop_work)
         session.slow_links.on_slow = self.shun
 
@@ -68,6 +70,17 @@ class Absences:
         patience_s = crowd_s(self._scheduler.slots) if may_be_crowded else 0
         if trouble := self._health.blame(reader, source, time.monotonic(), patience_s):
             self.shun(trouble)
+            if (
+                reader
+                and trouble.node not in self._health.shunned
+                and time.monotonic() > self._next_search_at
+            ):
+                self._next_search_at = time.monotonic() + SPLIT_SEARCH_S
+                self._session.spawn_unchecked(self._shun_side_of_split(reader, source))
+
+    async def _shun_side_of_split(self, reader: str, source: str) -> None:
+        for node in await self._session.node_links.smaller_side(reader, source):
+            self.shun(Trouble(node, "it is on the smaller side of a split network", True, is_proven=True))
 
     def shun(self, trouble: Trouble) -> None:
         if (for_s := self._session.shunning.shun(trouble)) is None:

@@ -42,7 +42,7 @@ class Evacuation:
                 session.spawn(self._copy_all(node, tasks))
 
     def _targets(self) -> list[str]:
-        return [node.id for node in self._session.drains.staying() if self._stores.is_in_use(node.id)]
+        return [node.id for node in self._session.drains.targets() if self._stores.is_in_use(node.id)]
 
     async def _copy_all(self, node: str, tasks: list[TaskId]) -> None:
         """One pass. The next tries again whatever this one fails to copy."""

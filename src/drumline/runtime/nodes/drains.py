@@ -17,6 +17,7 @@ class Drains:
     def __init__(self, cluster: ClusterLink) -> None:
         self._cluster = cluster
         self.nodes: frozenset[str] = frozenset()
+        self._hung: list[str] = []
         self.movers: list[Mover] = []
         cluster.routes.add(Vacate, lambda _, notice: self._on_notice(notice))
         cluster.routes.add(EndProgram, lambda *_: os.kill(os.getpid(), signal.SIGKILL))
@@ -32,6 +33,10 @@ class Drains:
     def staying(self) -> list[NodeInfo]:
         return [node for node in list(self._cluster.nodes.values()) if node.id not in self.nodes]
 
+    def targets(self) -> list[NodeInfo]:
+        """The staying nodes. A copy to one whose disk hangs could outlast the drain."""
+        return [node for node in self.staying() if node.id not in self._hung] or self.staying()
+
     def checkpoint_holders(self) -> list[NodeInfo]:
         """The staying nodes, unless a checkpoint needs a draining one to be on two machines."""
         staying, live = self.staying(), list(self._cluster.nodes.values())
@@ -41,7 +46,7 @@ class Drains:
     def _on_notice(self, notice: Vacate) -> None:
         if not (notice.nodes or self.nodes):
             return
-        self.nodes = frozenset(notice.nodes)
+        self.nodes, self._hung = frozenset(notice.nodes), notice.hung if notice.nodes else []
         report = Vacating(notice.round, [], {})
         for mover in self.movers:
             mover(report)

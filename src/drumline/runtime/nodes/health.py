@@ -16,7 +16,7 @@ MEMORY_S = 30.0  # Of a failed read that has not failed again.
 CRASHES_TO_PASS_OVER, CRASH_MEMORY_S = 2, 600.0
 # Each shunned node adds to the others' load. Past this many, one more is shunned in each `ONE_MORE_S`.
 SHUNNED_SHARE, FEW_SHUNNED, ONE_MORE_S = 0.1, 2, 10.0
-# A split network needs a whole side shunned at once. So the cap is lifted once it has stopped work so long.
+# Many broken links need many nodes shunned at once. So the cap is lifted once it has stopped work so long.
 STANDSTILL_S = 60.0
 SHUN_S, LONGEST_SHUN_S = 30.0, 480.0  # It doubles each time, so that sick nodes do not just take turns.
 # How long a lost node's outputs are waited for. Nobody waits for a while after one has stayed away.
@@ -38,6 +38,7 @@ class Trouble(NamedTuple):
     source: str | None = None  # The node that it could not read.
     has_slow_link: bool = False
     lacks_bytes: int | None = None  # It has no room for these, and is taken back early if it gets some.
+    is_proven: bool = False  # Load cannot be the cause.
 
 
 class Setback(NamedTuple):
@@ -243,7 +244,7 @@ class NodeHealth:
     def _can_spare(self, trouble: Trouble, nodes: Collection[str], now: float) -> bool:
         if all(node in self.shunned or node == trouble.node for node in nodes):
             return False
-        if trouble.lacks_bytes is not None:  # The cap is for suspicions. A full node says so itself.
+        if trouble.is_proven or trouble.lacks_bytes is not None:  # The cap is for suspicions.
             return True
         if len(self.shunned) - len(self.full) < max(FEW_SHUNNED, int(len(nodes) * SHUNNED_SHARE)):
             return True

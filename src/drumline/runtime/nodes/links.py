@@ -49,6 +49,17 @@ class NodeLinks:
             self._health.set_link_down(pair, True)
             self._cluster.spawn(self._await_repair(pair))
 
+    async def smaller_side(self, one: str, other: str) -> list[str]:
+        """Of a split between these two. There is one only if every node is in reach of just one of them."""
+        if not await self._is_down((one, other)):
+            return []
+        nodes, sides = sorted(self._cluster.nodes), []
+        probes = (asyncio.gather(*(self._is_down((end, node)) for node in nodes)) for end in (one, other))
+        for are_down in await asyncio.gather(*probes):
+            sides.append([node for node, is_down in zip(nodes, are_down, strict=True) if not is_down])
+        is_split = sorted(sides[0] + sides[1]) == nodes
+        return min(sides, key=lambda side: (len(side), side)) if is_split else []
+
     def close(self) -> None:
         for node_id in list(self._openings):
             self._drop(node_id, "the program ended")

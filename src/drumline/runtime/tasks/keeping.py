@@ -95,7 +95,7 @@ class ValueKeeper:
                 self._cluster.spawn(self._move_all(node, values))
 
     def _targets(self) -> list[NodeInfo]:
-        return [node for node in self._drains.staying() if node.id not in self._health.avoided]
+        return [node for node in self._drains.targets() if node.id not in self._health.avoided]
 
     async def _move_all(self, node: str, values: list[tuple[int, Stored]]) -> None:
         """One pass. The next tries again whatever this one fails to move."""
