@@ -241,6 +241,7 @@ def test_a_large_cluster_writes_off_a_store_only_if_it_stays_silent(
     monkeypatch, times, may_be_crowded, shunned
 ):
     session, absences = large_cluster()
+    session.spawn_unchecked = lambda search: search.close()  # There is no loop here, and no split.
     monkeypatch.setattr("drumline.data.scheduler.absences.time", clock := Mock())
     for now in times:
         clock.monotonic.return_value = now
