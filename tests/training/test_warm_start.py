@@ -234,3 +234,20 @@ def test_other_codes_in_rows_that_were_written_first_are_noticed(
     night("OOR", name="written cities")
     with pytest.raises(dl.ResumeError, match="codes that 'city' had") if is_refused else nullcontext():
         night(cities, init_from="written cities")
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_constant_that_grew_is_refused_if_its_earlier_entries_differ(connected):
+    def night(stops, weights, **options):
+        def fit(gang):
+            gang.track(stops=stops, weights=(held := np.array(weights)))
+            for _ in gang.epochs(1):
+                pass
+            return held.tolist()
+
+        return dl.train(fit, workers=1, **options).values[0]
+
+    night(OLD, [1, 2, 3], name="classes")
+    assert night(NEW, [1, 2, 3, 4], init_from="classes") == [1, 2, 3, 4]
+    with pytest.raises(dl.ResumeError, match="would replace the tracked weights"):
+        night(NEW, [10, 20, 30, 40], init_from="classes")

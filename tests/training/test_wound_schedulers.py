@@ -67,3 +67,22 @@ def test_a_new_length_is_refused_if_set_up_winds_it_on(kind):
     train(kind, 2, length=12, name=(name := f"longer {kind}"))
     with pytest.raises(dl.ResumeError, match="set-up winds it on"):
         naming_edits(partial(train, kind, 4, length=24, name=name, resume=True))
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("edit", [{"length": 40}, {"rate": 0.01}], ids=str)
+def test_a_rate_that_is_a_tensor_follows_an_edit(edit):
+    def fit(gang, limit, length=20, rate=0.1):
+        optimiser = torch.optim.Adam([torch.zeros(1, requires_grad=True)], lr := torch.tensor(rate))
+        scheduler, seen = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, length), []
+        for epoch in gang.epochs(2, max_steps=limit):
+            for _ in epoch.batches(10):
+                seen.append((float(lr), float(optimiser.param_groups[0]["lr"])))
+                optimiser.step()
+                scheduler.step()
+        return seen[13:]
+
+    train = partial(dl.train, data=dl.range(100), workers=1)
+    train(partial(fit, limit=13), name=str(edit))
+    resumed = naming_edits(partial(train, partial(fit, limit=20, **edit), name=str(edit), resume=True))
+    assert resumed.values == train(partial(fit, limit=20, **edit)).values
