@@ -236,7 +236,6 @@ def test_other_codes_in_rows_that_were_written_first_are_noticed(
         night(cities, init_from="written cities")
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_constant_that_grew_is_refused_if_its_earlier_entries_differ(connected):
     def night(stops, weights, **options):
         def fit(gang):

@@ -15,10 +15,12 @@ from collections.abc import Hashable
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.training.member.carried.arrays import arrays_in
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.state.first_rates import CYCLED, SCHEDULED
+from drumline.training.member.state.in_place import is_torch
 
 Path = tuple[Hashable, ...]
 # The attributes of a scheduler and of those inside it, and then its optimiser's groups.
@@ -64,6 +66,8 @@ class Schedulers:
         """Call after each restore, with the checkpoint's `first` and `lambdas`."""
         for path, then in saved.items():
             now = self._first.get(id(scheduler := self._baseline.find(path)), then)
+            for old, new in zip(_joined(then), _joined(now), strict=False):  # 0.6.0 left tensors out.
+                old |= {key: new[key] for key in new.keys() - old.keys() if any(arrays_in(new[key]))}
             has_new_function = path in lambdas and lambdas[path] != self.lambdas.get(path)
             if _is_edited(then, now, has_new_function):
                 _follow(scheduler, ".".join(map(str, path)), then, now)
@@ -158,7 +162,10 @@ def _follow(scheduler: Any, name: str, then: State, now: State) -> None:
         return
     if before and after and _rates(before) == _rates(restored):
         for live, old, new in zip(_parts(scheduler), *map(_joined, (before, after)), strict=True):
-            live.update({key: each for key, each in new.items() if old.get(key) != each})
+            edits = {key: each for key, each in new.items() if old.get(key) != each}
+            if "lr" in edits and is_torch(live.get("lr"), "Tensor"):  # It may have other names.
+                edits["lr"] = live["lr"].fill_(float(edits["lr"]))
+            live.update(edits)
     elif not _is_one_of(scheduler, *_NOT_RECURSIVE):
         raise ResumeError(
             f"the constants of the scheduler {name} have changed, and its saved rate does not follow from "
@@ -211,6 +218,8 @@ def _plain(state: State) -> State:
 
 
 def _is_plain(value: Any) -> bool:
+    if is_torch(value, "Tensor"):  # PyTorch advises such a rate for a compiled optimiser.
+        return bool(value.numel() == 1 and not value.requires_grad)
     if isinstance(value, dict):
         return all(map(_is_plain, value.items()))
     return all(map(_is_plain, value)) if isinstance(value, list | tuple) else type(value) in PLAIN

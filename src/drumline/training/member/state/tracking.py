@@ -184,7 +184,7 @@ class Tracker:
         if name in given and name in self._given:
             warm_start.check_figures(name, state, given[name], self._given[name], initial.run)
         if name in figures and name in self._figures:
-            warm_start.check_arrays(name, state, figures[name], self._figures[name], initial.run)
+            warm_start.check_arrays(name, state, figures[name], self._figures[name], initial)
 
     def fill_ahead(self, name: str, module: Any) -> None:
         """Give a PyTorch module that is still being built, and tracked later, what `init_from` has for it."""

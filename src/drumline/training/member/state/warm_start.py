@@ -112,10 +112,12 @@ def _has_figures(array: Any) -> bool:
     return bool((flat != (flat[0] if len(flat) > 1 else 0)).any())
 
 
-def check_arrays(name: str, saved: Any, then: Digests, now: Digests, run: str) -> None:
-    """As `check_figures`."""
-    for path, ended in arrays_in(saved):
-        if path in then and now.get(path, then[path]) != then[path] == array_digest(ended):
+def check_arrays(name: str, fitted: Any, then: Digests, now: Digests, initial: InitialState) -> None:
+    """As `check_figures`. `fitted` is what would be loaded, which may have grown."""
+    both, run = then.keys() & now.keys(), initial.run
+    replaced = {path for path, each in arrays_in(fitted) if path in both and array_digest(each) != now[path]}
+    for path, ended in arrays_in(unpack(initial.tracked[name], initial.blobs)) if replaced else ():
+        if path in replaced and then[path] == array_digest(ended):
             raise ResumeError(
                 f"init_from would replace the tracked {'.'.join(map(str, (name, *path)))} with other "
                 f"numbers, which run {run} never changed. To keep this run's, set them after the call to "
