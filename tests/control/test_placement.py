@@ -9,7 +9,7 @@ import pytest
 from drumline.control.scheduling.measurements import LANDMARKS, REPORT_HALF_LIFE_S, Measurements
 from drumline.control.scheduling.placement import GangNeeds, place
 from drumline.control.scheduling.step_model import Candidate, StepLoad, step_around_s
-from drumline.protocol.control_messages import Heartbeat, Processor, SpeedSample
+from drumline.protocol.control_messages import NODE_RETURN_S, Heartbeat, Processor, SpeedSample
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
 from tests.control.harness import Bench
@@ -191,3 +191,28 @@ def test_the_third_copy_goes_to_a_node_without_members():
     program.commit(run, 1, holders=idle[:2]).result()
     bench.wait(0.2)
     assert sorted(bench.status().gangs[0].saved_on) == idle
+
+
+@pytest.mark.parametrize("fate", ["busy", "returns", "gone"])
+def test_a_resumed_run_waits_for_its_kind_of_processor(fate):
+    bench = Bench(nodes=4, slots=2, hosts=4)
+    for id in "n0", "n1":
+        bench.kill(id)
+        bench.nodes[id].processor = Processor("newer")
+    program = bench.program()
+    program.admit(run := program.open_run(4, name="model"))
+    program.commit(run, 1, final=True).result()
+    if fate == "busy":
+        program.admit(other := program.open_run(4)).result()
+    bench.register("n0"), bench.register("n1")
+    if fate != "busy":
+        bench.kill("n3")
+    answer = program.admit(program.open_run(4, name="model", resume=True))
+    bench.wait(10)
+    assert not answer.done
+    if fate == "busy":
+        program.commit(other, 1, final=True).result()
+    elif fate == "returns":
+        bench.register("n3")
+    bench.wait(NODE_RETURN_S if fate == "gone" else 5)
+    assert nodes_of(answer) == ({"n0", "n1"} if fate == "gone" else {"n2", "n3"})

@@ -272,8 +272,7 @@ class Generations:
         record.fewest = ticket.workers if ticket.workers < ticket.ranks else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
         kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
-        if record.processor is None and len(kinds) == 1:
-            record.processor = kinds.pop()
+        record.processor = kinds.pop() if len(kinds) == 1 else None
         generation, gang.members = self._grant(gang, ticket, room)
         step = record.saved.step if record.saved else 0
         where = f"{len(machines)} members on {len(gang.nodes)} nodes"

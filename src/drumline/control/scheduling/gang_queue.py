@@ -53,6 +53,7 @@ class Ticket:
     is_nested: bool = False  # One of its job's workers asked for it.
     starts_after: float = 0  # When the lease of its old members on a silent node is over.
     memory: int = 0
+    keeps_processor: bool = False  # Whether it waits for room on that kind.
 
     @property
     def need(self) -> Need:
@@ -177,6 +178,7 @@ class GangQueue:
         for ticket in self.tickets.values():
             if self._has_waited(ticket):
                 ticket.awaited_workers = ticket.workers
+                ticket.keeps_processor = ticket.keeps_processor and self._can_keep_processor(ticket)
             if self._nodes_changed:
                 with Blame(ticket.request.caller.job):
                     self._assess(ticket)
@@ -283,8 +285,23 @@ class GangQueue:
         room = [
             (node, slots + freed[machines[node.id]] - higher[machines[node.id]])
             for node, slots in self.room(0)
+            if not ticket.keeps_processor or self._is_of_its_kind(ticket, node)
         ]
         return ticket.in_reach([each for each in room if each[1] >= ticket.slots_per_worker])
+
+    def _is_of_its_kind(self, ticket: Ticket, node: NodeInfo) -> bool:
+        """A dead node may be."""
+        return self._membership.measurements.processors.get(node.id, ticket.processor) == ticket.processor
+
+    def _can_keep_processor(self, ticket: Ticket) -> bool:
+        """Another kind gives other bits. So a run waits for busy nodes, and for a while for dead ones."""
+        timeout_s = math.inf if ticket.request.queue_timeout_s is None else ticket.request.queue_timeout_s
+        if ticket.processor is None or (waited_s := self._outbox.now - ticket.since) >= timeout_s / 2:
+            return False
+        nodes = self._membership.could_return() if waited_s < NODE_RETURN_S else self._membership.infos()
+        serving = (node for node in nodes if node.id not in self._membership.draining)
+        room = ticket.in_reach([(node, node.slots) for node in serving if self._is_of_its_kind(ticket, node)])
+        return not ticket.misfit([node for node, _ in room])
 
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
@@ -323,7 +340,7 @@ class GangQueue:
             lacking = f"drained nodes to serve again: {', '.join(sorted(draining)[:LINKS_NAMED])}"
         if not ticket.lacking:
             ticket.lacking_since = self._outbox.now
-        ticket.lacking = lacking
+        ticket.lacking, ticket.keeps_processor = lacking, self._can_keep_processor(ticket)
 
     def _choose(self) -> None:
         now, waiting = self._outbox.now, None  # The highest that waits for running gangs to end.
@@ -401,7 +418,7 @@ class GangQueue:
 
     def crowding_if_placed(self, ticket: Ticket, freed: Counter[Machine]) -> float:
         """For a running gang, which would free those slots. It leaves any to equal and higher gangs."""
-        ticket.awaited_workers = ticket.workers
+        ticket.awaited_workers, ticket.keeps_processor = ticket.workers, ticket.processor is not None
         is_wanted = self.could_use(self._table.firm, ticket.priority)
         if self._reserving or is_wanted or not self.would_fit(ticket, freed):
             return math.inf

@@ -10,6 +10,7 @@ from typing import Any
 from xxhash import xxh3_64_hexdigest
 
 from drumline.errors import ResumeError
+from drumline.linux import processor_kind
 from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.collectives.group import CollectiveGroup
@@ -143,6 +144,7 @@ class SetUpCheck:
             "workers": self._group.size,
             "limits": terms.limits,
             "python": sys.version_info[:2],
+            "processor": processor_kind(),
         }
         blobs: dict[str, memoryview] = {}
         return pack(made, "the record of set-up", blobs), blobs
@@ -416,7 +418,10 @@ class SetUpCheck:
 
     def _judge_restore(self, lost: list[str], overruled: list[str]) -> None:
         overruled = [] if self._is_resized else overruled
-        found = self._group.all_gather((lost, overruled, self._has_edited_value), "epochs")
+        has_moved = self._first.get("processor") not in (None, processor_kind())
+        found = self._group.all_gather((lost, overruled, self._has_edited_value, has_moved), "epochs")
+        if any(each[3] for each in found):
+            self.notices.append("goes on with another kind of processor, which may round differently")
         if names := {name for each in found for name in each[0]}:
             self._look_again(some_of(names))
             raise ResumeError(
