@@ -22,3 +22,5 @@ Another host's refusal counts as silence, since a firewall can send it. For the 
 **What is left.** If the leader is on the smaller side, the larger side sees just what it would see had the smaller lost its power, and the leader likewise. One of the last two rows is the price of closing that. It has an expected failure, as the frozen machine has.
 
 **Cost.** A sound node ends its work when most controllers and half of its peers go together, and its actors are lost unless they may restart. A killed node whose socket had unread bytes closes by a reset, so its successors wait about 4 s. A new leader waits 1.1 s after it gives up on a node, where it could start at once.
+
+At first one node stood for each host. An independent check (a model) killed that node while no controller led, and the other host ended its actors. Up to three nodes of each host are now asked, and any answer counts.

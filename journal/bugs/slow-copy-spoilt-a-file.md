@@ -15,6 +15,8 @@
 | Always run again | It doubles the time of long functions that write nothing |
 | Watch `open` from Python | It misses Polars' own writers, and children |
 
+The first version let a backup that was already due race that last run. An independent check (a model) found that a block which is slow everywhere was then repeated for ever. No backup now begins while an attempt runs alone.
+
 **Cost.** A raced task waits for its rivals' ends, which takes up to 5 s on a silent machine. One that writes or prints takes twice as long, and its side effects happen once more.
 
 **Test.** `tests/faults/scenarios/test_slow_copies.py`.

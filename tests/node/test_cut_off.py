@@ -38,6 +38,7 @@ def start_peer(kind, serving):
         ("refusing", "", False),
         ("", "", False),
         ("refusing", "on another host", True),
+        ("refusing+leaderless", "on another host", False),
         ("silent leaderless", "", False),
         ("silent silent leaderless", "", True),
         ("silent silent leaderless", "in an election", False),
@@ -50,7 +51,9 @@ async def test_it_goes_by_its_peers(rig, monkeypatch, peers, besides, is_cut_off
     watch = CutOffWatch(KEY, own_host, lambda: besides == "in an election")
     monkeypatch.setattr(watch, "_has_lost_leader", lambda: not looks.append(None))
     with contextlib.ExitStack() as serving:
-        watch.heard = Heard(0, 0, peers=[start_peer(kind, serving) for kind in peers.split()])
+        watch.heard = Heard(
+            0, 0, peers=[[start_peer(kind, serving) for kind in host.split("+")] for host in peers.split()]
+        )
         waiting = asyncio.create_task(watch.wait(lambda: True))
         await until(lambda: waiting.done() or len(looks) > 2 * SILENT_LOOKS)
         assert waiting.cancel() != is_cut_off
@@ -75,7 +78,8 @@ def test_peers_are_on_other_hosts_and_none_is_asked_by_many(hosts, each, asked):
     ]
     peers, askers = Peers(nodes), Counter()
     for node in nodes:
-        askers.update(own := set(peers.of(node)))
+        assert all(len(host) == (1 if hosts == 1 else min(each, 3)) for host in peers.of(node))
+        askers.update(own := {host[0] for host in peers.of(node)})
         assert len(own) == asked and node.address not in own
         assert hosts == 1 or not any(address.startswith(f"{node.host}:") for address in own)
     assert max(askers.values(), default=0) <= asked * each

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from drumline.protocol.types import NodeInfo
 
-PEERS_ASKED = 5
+PEERS_ASKED, NODES_OF_EACH = 5, 3
 
 
 class Peers:
@@ -13,10 +13,14 @@ class Peers:
     def __init__(self, nodes: Iterable[NodeInfo]) -> None:
         nodes = sorted(nodes, key=lambda node: (node.zone, node.id))
         self._is_one_host = len({node.host for node in nodes}) == 1
-        ring = {self._place_of(node): node.address for node in nodes}
+        ring: dict[str, list[str]] = {}
+        for node in nodes:
+            if len(addresses := ring.setdefault(self._place_of(node), [])) < NODES_OF_EACH:
+                addresses.append(node.address)
         self._addresses, self._positions = list(ring.values()), {place: at for at, place in enumerate(ring)}
 
-    def of(self, node: NodeInfo) -> list[str]:
+    def of(self, node: NodeInfo) -> list[list[str]]:
+        """A few addresses for each host, so that one dead node does not silence it."""
         own, size = self._positions[self._place_of(node)], len(self._addresses)
         parts = min(size, PEERS_ASKED + 1)
         return [self._addresses[(own + size * part // parts) % size] for part in range(1, parts)]

@@ -52,11 +52,16 @@ class CutOffWatch:
 
     async def _is_cut_off(self) -> bool:
         """False once a leader answers."""
-        answers: dict[str, float] = {}
-        look, last_heard = 0, dict.fromkeys(self.heard.peers, 0)
+        answers: dict[int, float] = {}
+        look, last_heard = 0, dict.fromkeys(range(len(self.heard.peers)), 0)
+
+        def note(host: int, led_s: float) -> None:
+            answers[host] = max(answers.get(host, 0), led_s)
+
         with BackgroundTasks() as tasks:
-            for peer in last_heard:
-                tasks.spawn(self._keep_asking(peer, partial(answers.__setitem__, peer)))
+            for host, addresses in enumerate(self.heard.peers):
+                for address in addresses:
+                    tasks.spawn(self._keep_asking(address, partial(note, host)))
             while self._has_lost_leader():
                 last_heard |= dict.fromkeys(answers, look := look + 1)
                 silent = sum(look - at > SILENT_LOOKS for at in last_heard.values())

@@ -120,7 +120,7 @@ class Heard(Struct, array_like=True):
     ward_lease_s: float = MIN_WARD_LEASE_S
     has_other_hosts: bool = False  # Or containers. Then the node's may stand still while others go on.
     deeds: int = 0  # For the `Witness`.
-    peers: list[str] = []  # The nodes to ask if the leader falls silent.
+    peers: list[list[str]] = []  # By host: the nodes to ask if the leader falls silent.
     awaits_nodes: bool = False  # The leader is new, and some have yet to report.
 
 

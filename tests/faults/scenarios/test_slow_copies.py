@@ -48,3 +48,24 @@ def test_a_slow_copy_has_ended_and_has_spoilt_no_file_when_the_query_returns(mak
         cluster.pause(node, in_reach=True)
     (cluster.work / "go").touch()
     assert program.wait().stdout.split() == ["'whole'", "True"]
+
+
+# Its block is slow wherever it runs: the first call outlasts the moment when its backup is late too.
+ALWAYS_SLOW = """
+import sys, time
+import drumline as dl
+
+def log(frame):
+    if frame["id"][0] == 7:
+        time.sleep(4)
+        with open(sys.argv[1], "a") as file:
+            assert file.write("x") and file.tell() <= 3, "it is repeated without end"
+    return frame
+
+assert dl.range(8, blocks=8).map_batches(log, schema={"id": int}).collect().height == 8
+"""
+
+
+def test_a_block_that_is_slow_everywhere_is_repeated_only_once(make_cluster):
+    cluster = make_cluster(nodes=2, slots=1)
+    cluster.start(cluster.write(ALWAYS_SLOW), cluster.work / "calls").wait()

@@ -294,7 +294,8 @@ class Scheduler:
     def repeats(self, executor: str, now: float) -> None:
         """It does its tasks once more. They may be slow ones, so only its own time can make them late."""
         if state := self._executors.get(executor):
-            state.alone_until, state.since = now + OVERDUE_FACTOR * (now - state.since), now
+            wait_s = max(OVERDUE_FACTOR * (now - state.since), patience_s(state.tasks[0][0]))
+            state.alone_until, state.since = now + wait_s, now
 
     def _note_stalls(self, task: TaskId, winners_s: float, now: float) -> list[Setback]:
         """Of the attempts that have just lost, and have taken far longer than the winner."""
@@ -491,7 +492,6 @@ class Scheduler:
             self._seeks_other_node |= bool(set(self.nodes) - self._health.avoided - self._nodes_at_work())
         if self._stragglers.slow and self._idle:
             slow = (state for state in self._executors.values() if state.node in self._stragglers.slow)
-            slow = (state for state in slow if now > state.alone_until)
             alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
             self._race(alone, now)
         self._current_queue()
@@ -607,6 +607,8 @@ class Scheduler:
             stage, index = task
             attempts = self._attempts.get(task, [])
             if not attempts or index not in stage.missing or stage not in self._stages:
+                continue
+            if any(now <= self._executors[each].alone_until for each in attempts):
                 continue
             if not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
