@@ -264,6 +264,8 @@ def test_the_log_exposes_old_records_though_no_node_has_heard_of_more(cluster):
 def test_old_records_that_lack_the_whole_job_retry_it_under_another_id(cluster):
     disk = dict(cluster.records)
     cluster.submitted(), begin(cluster, b"an append")
+    for node in cluster.nodes.values():  # They go back too.
+        node.drivers = []
     cluster.restart_controller(disk), sync(cluster)
     assert notes(begin(cluster)) == [b"an append"]
 
