@@ -254,6 +254,34 @@ def test_a_reset_does_not_hold_a_result_back_until_its_batch_ends(shared_cluster
     assert shared_cluster.run(HEAD + program).stdout == "None\n"
 
 
+@pytest.mark.xfail(strict=True, reason="an open bug")
+def test_an_actor_outlasts_a_reset_while_its_program_is_busy(shared_cluster):
+    program = """
+    import asyncio, sys
+
+    @dl.remote
+    class Total:
+        count = 0
+
+        def add(self):
+            sys.modules["drumline.runtime.tasks.uplink"].REJOIN_FOR_S = 0.5
+            self.count += dl.get(dl.put(1))
+            return self.count
+
+    async def reset():
+        for connection in list(session.manager._requesters):
+            connection.abort()
+        await asyncio.sleep(0)
+        time.sleep(3)
+
+    session, total = dl.connect(), Total.remote()
+    dl.get(total.add.remote())
+    session.run(reset())
+    print(dl.get(total.add.remote()))
+    """
+    assert shared_cluster.run(HEAD + program).stdout == "2\n"
+
+
 def test_an_actor_runs_each_call_once_while_all_its_links_are_reset_again_and_again(shared_cluster):
     program = """
     import asyncio, itertools, os
