@@ -1,0 +1,91 @@
+"""Each shows a bug of the trainers that is still open."""
+
+import importlib.util
+
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning")
+
+
+def open_bug(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@open_bug("nothing ties such a gradient to its parameter or its batch")
+def test_accumulated_gradients_of_torch_func_have_their_batches_weights(connected):
+    def fit(gang):
+        import torch
+
+        from drumline.torch import average_gradients
+
+        model, wanted = torch.nn.ParameterList([torch.ones(())]), 0
+        model[0].grad = torch.zeros(())
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(4):
+                ids = torch.from_numpy(batch["id"].astype("float32")).square()
+                model[0].grad += torch.func.grad(torch.mul)(model[0].detach(), ids.mean())
+                wanted += torch.cat(gang.all_gather(ids)).mean().item()
+        average_gradients(gang, model)
+        return model[0].grad.item() / wanted
+
+    assert dl.train(fit, dl.range(11), workers=2, shuffle=False).values[0] == pytest.approx(1, 1e-5)
+
+
+@open_bug("an autograd graph cannot be saved", dl.TaskError)
+def test_a_sum_of_losses_outlasts_a_restart(connected):
+    def fit(gang):
+        import torch
+
+        weight, total = torch.ones((), requires_grad=True), 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                crash_once_saved(gang, "summed", 2)
+                total = total + weight
+            total.backward()
+        return weight.grad.item()
+
+    assert dl.train(fit, dl.range(3), workers=1, name="summed", checkpoint_every=2).values == [3]
+
+
+@open_bug("only the shapes of its arguments are counted", dl.TaskError)
+def test_a_compiled_function_takes_any_count_of_numbers(connected):
+    def fit(gang):
+        import torch
+
+        compiled = torch.compile(lambda x, n: x + n, backend="eager")
+        return [compiled(torch.zeros(1), number).item() for number in range(300)]
+
+    assert dl.train(fit, workers=1).values == [list(range(300))]
+
+
+@open_bug("the second attempt's run marks its files otherwise")
+def test_a_program_that_is_lost_before_a_checkpoint_leaves_no_stale_file(shared_cluster, tmp_path):
+    program = f"""
+import os, lightning, torch, drumline as dl
+from drumline.lightning import Trainer
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.ones(()))
+    def training_step(self, batch):
+        if self.current_epoch == 1 and not os.path.exists("{tmp_path}/.lost"):
+            os.mkdir("{tmp_path}/.lost")
+            os.kill(int(os.readlink("{tmp_path}/.pid")), 9)
+        return self.weight.square()
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 0.1)
+
+def fit(gang):
+    best = lightning.pytorch.callbacks.ModelCheckpoint("{tmp_path}", "best")
+    Trainer(gang, 2, max_epochs=2, callbacks=[best], enable_checkpointing=True).fit(Module())
+
+if not os.path.islink("{tmp_path}/.pid"):
+    os.symlink(str(os.getpid()), "{tmp_path}/.pid")
+dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
+"""
+    shared_cluster.cli("submit", shared_cluster.write(program))
+    assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
