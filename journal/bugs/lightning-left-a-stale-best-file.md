@@ -8,6 +8,6 @@
 
 **Fix.** A run puts a hidden, empty mark beside each file, and its checkpoints list the files that it has by then. A file with this run's mark that is not in the list does not count. Turning off Lightning's versions would have overwritten an earlier night's file, and going by times would have trusted clocks.
 
-**What is left.** A submitted program that is lost before its run's first checkpoint begins a run with another mark, to which the first one's files look like an earlier night's.
+At first a submitted program that was lost before the first checkpoint still left a stale file, since its run began again with another mark. Such a job now adds a second mark, from its own random value.
 
 **Test.** `tests/training/test_trainers_restores.py`.

@@ -41,7 +41,7 @@ def codes(rows):
 
 @pytest.mark.parametrize("kind", ["lightgbm", "xgboost", "quantile"])
 def test_codes_from_one_share_are_refused(kind):
-    with pytest.raises(dl.TaskError, match=r"made feature 1 from the column 'city' in different ways"):
+    with pytest.raises(dl.PlanError, match=r"made feature 1 from the column 'city' in different ways"):
         train(kind, codes, shuffle=kind != "quantile")
 
 
@@ -58,12 +58,12 @@ FIGURES = {
 
 @pytest.mark.parametrize("column", FIGURES)
 def test_other_figures_from_one_share_are_refused(column):
-    with pytest.raises(dl.TaskError, match=f"made feature 0 from the column '{column}'"):
+    with pytest.raises(dl.PlanError, match=f"made feature 0 from the column '{column}'"):
         train("lightgbm", lambda rows: pd.DataFrame({"x": FIGURES[column](rows)}))
 
 
 def test_labels_from_one_share_are_refused():
-    with pytest.raises(dl.TaskError, match="made the label from the column 'city'"):
+    with pytest.raises(dl.PlanError, match="made the label from the column 'city'"):
         train("xgboost", lambda rows: rows["km"][:, None], lambda rows: codes(rows)[:, 1])
 
 
@@ -72,7 +72,7 @@ def test_an_objective_that_uses_its_shares_mean_is_refused(kind):
     def centred(predictions, rows):
         return predictions - (rows.get_label() - rows.get_label().mean()), np.ones(len(predictions))
 
-    with pytest.raises(dl.TaskError, match="made the objective's gradient from"):
+    with pytest.raises(dl.PlanError, match="made the objective's gradient from"):
         train(kind, lambda rows: rows["km"][:, None], objective=centred)
 
 

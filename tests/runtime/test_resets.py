@@ -254,7 +254,6 @@ def test_a_reset_does_not_hold_a_result_back_until_its_batch_ends(shared_cluster
     assert shared_cluster.run(HEAD + program).stdout == "None\n"
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_an_actor_outlasts_a_reset_while_its_program_is_busy(shared_cluster):
     program = """
     import asyncio, sys

@@ -36,13 +36,11 @@ def train(name, epochs, workers=2, changed=(), **options):
     return dl.train(lambda gang: fit(gang, epochs, **options), dl.range(13), **more).steps
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_what_an_uneven_batch_left_on_a_parameter_is_no_ranks_own_value():
     train("by-hand", 1)
     assert train("by-hand", 2, 1, ["workers"]) == 6
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_a_sharded_optimiser_refuses_other_workers_by_name():
     train("sharded", 1, is_sharded=True)
     with pytest.raises(dl.ResumeError, match="ZeroRedundancyOptimizer"):
@@ -50,7 +48,6 @@ def test_a_sharded_optimiser_refuses_other_workers_by_name():
     assert train("sharded", 2, is_sharded=True) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="an open bug")
 def test_an_edit_of_autocast_around_the_loop_must_be_named():
     train("cast", 1)
     with pytest.raises(dl.ResumeError, match=r"changed=\['autocast'\]"):

@@ -168,3 +168,32 @@ def test_every_rank_gets_a_value_that_one_has_logged():
 
     result = train(fit)
     assert [*result.values, result.metrics["rare"].drop_nulls().to_list()] == [[1, 2, 3]] * 3
+
+
+def test_a_program_that_is_lost_before_a_checkpoint_leaves_no_stale_file(shared_cluster, tmp_path):
+    program = f"""
+import os, lightning, torch, drumline as dl
+from drumline.lightning import Trainer
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.ones(()))
+    def training_step(self, batch):
+        if self.current_epoch == 1 and not os.path.exists("{tmp_path}/.lost"):
+            os.mkdir("{tmp_path}/.lost")
+            os.kill(int(os.readlink("{tmp_path}/.pid")), 9)
+        return self.weight.square()
+    def configure_optimizers(self):
+        return torch.optim.SGD(self.parameters(), 0.1)
+
+def fit(gang):
+    best = lightning.pytorch.callbacks.ModelCheckpoint("{tmp_path}", "best")
+    Trainer(gang, 2, max_epochs=2, callbacks=[best], enable_checkpointing=True).fit(Module())
+
+if not os.path.islink("{tmp_path}/.pid"):
+    os.symlink(str(os.getpid()), "{tmp_path}/.pid")
+dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
+"""
+    shared_cluster.cli("submit", shared_cluster.write(program))
+    assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]

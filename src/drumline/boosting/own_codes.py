@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import scipy.sparse  # type: ignore[import-untyped]
 
+from drumline.errors import PlanError
 from drumline.training.api import Gang
 
 EXCEPTIONS = 40  # That many fall between two ranks by a chance of 2**-40.
@@ -55,7 +56,7 @@ def _check(gang: Gang, count: int, pick: Picker, advice: str) -> None:
     found = _parted(_both(first_sources, sources), _both(first_made, made)) if gang.rank else None
     for rank, names in enumerate(gang.all_gather(found)):
         if names:
-            raise ValueError(
+            raise PlanError(
                 f"ranks 0 and {rank} have made {names[0]} from {names[1]} in different ways, as with codes "
                 f"or a mean of their own shares. {advice}"
             )

@@ -1,9 +1,10 @@
 """Gives `ModelCheckpoint`'s files the names that a run without restarts gives them.
 
 Lightning passes over a name that is taken, also by a lost step's file, and so leaves a stale `best.ckpt`.
-So a run puts a hidden mark beside each of its files, and its checkpoints list those that it has by then.
+So a run puts hidden marks beside each of its files, and its checkpoints list those that it has by then.
 """
 
+import contextlib
 from functools import cache
 from posixpath import split
 from typing import Any
@@ -11,6 +12,7 @@ from typing import Any
 from lightning.pytorch.callbacks import ModelCheckpoint
 
 from drumline.lightning.loops import FitLoop
+from drumline.runtime.tasks import notes
 
 
 @cache
@@ -21,26 +23,30 @@ def reuse_names_of_lost_steps() -> None:
     def is_taken(callback: Any, path: Any, trainer: Any) -> bool:
         if not isinstance(loop := trainer.fit_loop, FitLoop):
             return bool(exists(callback, path, trainer))
-        files, mark = callback._fs, _mark_of(path, trainer)
+        marks = _marks_of(path, trainer)
         if str(path) in loop.files or (
-            exists(callback, path, trainer) and not exists(callback, mark, trainer)
+            exists(callback, path, trainer) and not any(exists(callback, each, trainer) for each in marks)
         ):
             return True
         loop.files.append(str(path))
-        if trainer.is_global_zero:
-            files.makedirs(split(mark)[0], exist_ok=True)
-            files.touch(mark)
+        for mark in marks if trainer.is_global_zero else ():
+            callback._fs.makedirs(split(mark)[0], exist_ok=True)
+            callback._fs.touch(mark)
         return False
 
-    def remove_with_mark(callback: Any, trainer: Any, path: str) -> None:
+    def remove_with_marks(callback: Any, trainer: Any, path: str) -> None:
         remove(callback, trainer, path)
         if isinstance(loop := trainer.fit_loop, FitLoop) and path in loop.files:
             loop.files.remove(path)
-            trainer.strategy.remove_checkpoint(_mark_of(path, trainer))
+            for mark in _marks_of(path, trainer) if trainer.is_global_zero else ():
+                with contextlib.suppress(FileNotFoundError):
+                    callback._fs.rm_file(mark)
 
-    kind.file_exists, kind._remove_checkpoint = is_taken, remove_with_mark
+    kind.file_exists, kind._remove_checkpoint = is_taken, remove_with_marks
 
 
-def _mark_of(path: Any, trainer: Any) -> str:
-    folder, name = split(str(path))
-    return f"{folder or '.'}/.{name}.{trainer.gang._tracker.series:x}"
+def _marks_of(path: Any, trainer: Any) -> list[str]:
+    """One lasts from the first checkpoint through all resumes, and one through a submitted job's attempts."""
+    (folder, name), gang = split(str(path)), trainer.gang
+    tags = f"{gang._tracker.series:x}", notes.scope_of((gang._steps._link.sender.run,))
+    return [f"{folder or '.'}/.{name}.{tag}" for tag in tags if tag]

@@ -17,9 +17,8 @@ from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from drumline.torch.graphs import Graph, timeline
-from drumline.training.member.loop.gradient_weights import GradientWeights, Scales, Weight
+from drumline.training.member.loop.gradient_weights import DEBT, GradientWeights, Scales, Weight
 
-_DEBT = "_gradient_lacks"  # As a parameter's attribute, it is carried across a restart.
 _hooked: set[int] = set()  # A pass may run within another.
 _failed: list[float | None] = []  # `Scales.carried` of the running passes whose debts are unknown.
 _debts: WeakValueDictionary[int, "Debt"] = (
@@ -77,13 +76,13 @@ def has_debts() -> bool:
 def scales_of(parameters: Iterable[Tensor]) -> Scales:
     for each in parameters if _debts else ():
         if (ratio := _follow(each)) and math.isfinite(ratio):
-            return Scales(1 / ratio, vars(each)[_DEBT].carried)
+            return Scales(1 / ratio, vars(each)[DEBT].carried)
     return Scales()
 
 
 def settle(parameter: Tensor, gradient: Tensor | None, weight: Weight) -> None:
     if weight.is_by_batch and gradient is not None and _follow(parameter):
-        if (amount := vars(parameter)[_DEBT].amount) is None:
+        if (amount := vars(parameter)[DEBT].amount) is None:
             raise ValueError(
                 "several batches' losses share one backward pass, and the ranks have unequal rows in one of "
                 "them. To weigh that takes a second pass, which this model does not allow. Call backward "
@@ -91,7 +90,7 @@ def settle(parameter: Tensor, gradient: Tensor | None, weight: Weight) -> None:
             )
         with torch.no_grad():
             gradient.add_(amount)
-    vars(parameter).pop(_DEBT, None)
+    vars(parameter).pop(DEBT, None)
 
 
 def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
@@ -115,7 +114,7 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
         for hook in hooks:
             hook.remove()
     for parameter in own.values():
-        if debt := vars(parameter).get(_DEBT):
+        if debt := vars(parameter).get(DEBT):
             _note(debt, parameter.grad)
 
 
@@ -127,7 +126,7 @@ def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable
     for parameter, result in pairs:
         if _follow(parameter) or timeline.factor != 1:
             _owe(parameter, zeros := torch.zeros_like(parameter), None)
-            debt = _note(vars(parameter)[_DEBT], parameter.grad)
+            debt = _note(vars(parameter)[DEBT], parameter.grad)
             debt.handed_out = (
                 zeros if debt.left is None else debt.left,
                 result.detach().clone(),
@@ -154,10 +153,10 @@ def _on_gradient(parameter: Tensor, factor: float, gradient: Tensor | None) -> T
 
 
 def _owe(parameter: Tensor, amount: Tensor | None, carried: float | None) -> None:
-    if debt := vars(parameter).get(_DEBT):
+    if debt := vars(parameter).get(DEBT):
         amount = None if amount is None or debt.amount is None else _sum(debt.amount, amount)
         carried = debt.carried if carried is None else carried
-    vars(parameter)[_DEBT] = Debt(amount=amount, norm=0.0, carried=carried)
+    vars(parameter)[DEBT] = Debt(amount=amount, norm=0.0, carried=carried)
 
 
 def _sum(one: Tensor, other: Tensor) -> Tensor:
@@ -167,8 +166,8 @@ def _sum(one: Tensor, other: Tensor) -> Tensor:
 def _follow(parameter: Tensor) -> float:
     """Mask and scale its debt as the loop has its gradient. Return that scale, or 0 without a debt."""
     if id(parameter) in _hooked:  # DDP averages within the pass.
-        return _DEBT in vars(parameter)
-    if not (debt := vars(parameter).pop(_DEBT, None)):
+        return DEBT in vars(parameter)
+    if not (debt := vars(parameter).pop(DEBT, None)):
         return 0
     if isinstance(debt, tuple):  # As the first checkpoints of format 6 have it.
         debt = Debt(amount=debt[0], norm=debt[1], carried=None)
@@ -182,7 +181,7 @@ def _follow(parameter: Tensor) -> float:
     ratio = now / before if 0 < before < math.inf else 0
     if ratio:
         amount = amount if ratio == 1 or amount is None else amount * ratio
-        vars(parameter)[_DEBT] = _note(Debt(amount=amount, carried=debt.carried), gradient)
+        vars(parameter)[DEBT] = _note(Debt(amount=amount, carried=debt.carried), gradient)
     return ratio
 
 
@@ -225,4 +224,4 @@ def _after_step(optimiser: Optimizer, *_: object) -> None:
     """A step on gradients that were not averaged by rows ends an accumulation too."""
     for group in optimiser.param_groups if _debts else ():
         for parameter in group["params"]:
-            vars(parameter).pop(_DEBT, None)
+            vars(parameter).pop(DEBT, None)

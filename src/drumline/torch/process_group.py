@@ -1,7 +1,7 @@
 """A backend for `torch.distributed` that makes its calls through a gang."""
 
 from collections.abc import Callable
-from functools import reduce
+from functools import partial, reduce
 from typing import Any, NoReturn, cast
 
 import numpy as np
@@ -9,6 +9,8 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from drumline.errors import ResumeError
+from drumline.runtime.on_import import on_import
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.reducers import known_broadcasts, watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending
@@ -41,8 +43,18 @@ def init_process_group(gang: Gang) -> None:
 
     gang._expect_buckets()
     watch_new_wrappers(gang)
+    if gang._steps.is_resized:
+        on_import("torch.distributed.optim.zero_redundancy_optimizer", partial(_refuse_shards, gang))
     dist.Backend.register_backend(BACKEND, create, devices=["cpu"])
     dist.init_process_group(BACKEND, rank=gang.rank, world_size=gang.size, store=dist.HashStore())
+
+
+def _refuse_shards(gang: Gang, module: Any) -> None:
+    refusal = ResumeError(
+        "each rank has its own part of a ZeroRedundancyOptimizer, so the run cannot go on with another "
+        "number of workers. Resume with the number that it had, or use init_from. The checkpoint is kept"
+    )
+    module.ZeroRedundancyOptimizer.__init__ = lambda *_, **__: gang._steps.halt_for(refusal)
 
 
 class _Work(dist.Work):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Callable
 
 from drumline.errors import Error
@@ -31,7 +32,7 @@ class Uplink:
         """Return the first id that the worker may give out."""
 
         async def register() -> int:
-            await self._connect(None)
+            await self._connect()
             if not self._worker.outlasts_resets:
                 self.connection.on_close(self._on_close)
             return await self.connection.call(m.RegisterWorker(self._worker.lease))
@@ -52,9 +53,9 @@ class Uplink:
         if self._worker.outlasts_resets:
             self._numbered.sending(batch)
 
-    async def _connect(self, timeout_s: float | None) -> None:
+    async def _connect(self) -> None:
         worker = self._worker
-        self.connection = await connect(worker.environment.driver, worker.key, self._routes, timeout_s)
+        self.connection = await connect(worker.environment.driver, worker.key, self._routes, None)
 
     def _on_answer(self, _: Connection, answer: m.Answer) -> None:
         if self._worker.outlasts_resets:
@@ -69,12 +70,16 @@ class Uplink:
         self._rejoining = asyncio.create_task(self._rejoin())
 
     async def _rejoin(self) -> None:
+        """Only refusals end it. A busy program answers late, and a lost one's workers are ended."""
+
+        async def ask() -> int:
+            await self._connect()
+            return await self.connection.call(m.RejoinWorker(self._worker.lease.id, self._numbered.received))
+
         with contextlib.suppress(Error):  # The program has given this worker up.
             async for _ in attempts_async(REJOIN_FOR_S, REJOIN_PAUSE_S):
                 with contextlib.suppress(ConnectionLostError):
-                    await self._connect(REJOIN_FOR_S)
-                    request = m.RejoinWorker(self._worker.lease.id, self._numbered.received)
-                    for batch in self._numbered.missed(await self.connection.call(request)):
+                    for batch in self._numbered.missed(await outlasting_resets_async(ask, sys.maxsize)):
                         self.connection.notify(batch)
                     self._rejoining = None
                     return self.connection.on_close(self._on_close)

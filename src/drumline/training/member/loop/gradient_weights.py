@@ -16,6 +16,7 @@ class Weight(NamedTuple):
 
 
 EQUAL = Weight(1, 1)
+DEBT = "_gradient_lacks"  # As a parameter's attribute, it is carried across a restart.
 
 
 class Share(NamedTuple):

@@ -143,6 +143,7 @@ class SetUpCheck:
             "process": tuple(process),
             "workers": self._group.size,
             "limits": terms.limits,
+            "autocast": _autocast(),
             "python": sys.version_info[:2],
             "processor": processor_kind(),
         }
@@ -325,13 +326,16 @@ class SetUpCheck:
             not_edited |= self._by_chance(first, [p for p in pairs if p.path not in not_edited], code)
         if others := [pair for pair in pairs if pair.path not in not_edited]:
             found = edits.judge(others, first, self._now, code.reach_in(self._now), resume)
+        is_recast = (cast := self._first.get("autocast", _autocast())) != _autocast()
+        if is_recast and "autocast" not in self._spec.changed:
+            found.unnamed["autocast"] = f"was {cast}, and is now {_autocast()}"
         self._taken, self._sizes = found.named, found.sizes
         for pair in self._taken:
             if pair.first and pair.above and type(self._now.objects[pair.above.now or 0]) is tuple:
                 self._first_items[pair.path] = first.nodes[pair.first].summary
         for pair in filter(self._is_tracked_array, self._taken):
             self._new_arrays[pair.path] = arrays.copy_of(self._now.array_at(pair.now))
-        ranks = self._group.all_gather((found.unnamed, bool(found.named)), "epochs")
+        ranks = self._group.all_gather((found.unnamed, is_recast or bool(found.named)), "epochs")
         self.is_edited = any(is_edited for _, is_edited in ranks)
         if unnamed := {name: what for each, _ in reversed(ranks) for name, what in each.items()}:
             self._look_again(some_of(unnamed.keys()))
@@ -466,6 +470,12 @@ def _has_other_data(pair: Pair, first: Record, now: Record) -> bool:
     if isinstance(node.kept, str):
         return bool(node.kept != first.nodes[pair.first].kept)
     return node.kind == "value" or record.is_plain_container(obj)
+
+
+def _autocast() -> str:
+    """A `with` block around the loop is neither part of its code nor a variable."""
+    torch = sys.modules.get("torch")
+    return str(torch.get_autocast_dtype("cpu")) if torch and torch.is_autocast_enabled("cpu") else "off"
 
 
 def _has_its_form(pair: Pair, first: Record, now: Record) -> bool:
