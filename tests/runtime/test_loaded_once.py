@@ -18,6 +18,8 @@ CACHES = {
     "def get():\n    S.model = S.model or load()\n    return S.model",
     "library": "import io\nM = None\ndef get():\n    global M\n"
     "    M = M or {**load(), 'weights': [RATE], 'file': io.StringIO()}\n    return M",
+    "layer": "class SkipConnection:\n    def forward(self): pass\nM = None\ndef get():\n    global M\n"
+    "    M = M or {**load(), 'layer': SkipConnection()}\n    return M",
     "class": "class One:\n    it = None\ndef get():\n    One.it = One.it or load()\n    return One.it",
 }
 CASES = [(case, "m") for case in CACHES] + [(case, "__main__") for case in CACHES if case != "class"]

@@ -92,7 +92,8 @@ def _has_connection(values: list[Any]) -> bool:
     for each in itertools.islice(values, _MOST_SEARCHED):
         if id(each) in seen or is_fixed(kind := type(each)) or issubclass(kind, _SHARED):
             continue
-        if is_connection(each) or issubclass(kind, socket.socket):
+        is_layer = hasattr(kind, "forward")  # Such as a `ResidualConnection`.
+        if (is_connection(each) and not is_layer) or issubclass(kind, socket.socket):
             return True
         seen.add(id(each))
         values += (part for part in gc.get_referents(each)[:EXACT_ENTRIES] if type(part) not in SCALARS)
