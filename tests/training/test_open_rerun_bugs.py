@@ -3,6 +3,7 @@
 import datetime as dt
 import functools
 import http.server
+import os
 import threading
 import xmlrpc.server
 
@@ -10,10 +11,12 @@ import pytest
 
 from drumline.runtime.reruns import fresh
 from tests.support.seccomp import skip_without_file_guard
+from tests.support.waiting import wait_for
 from tests.training.restarting import answer_of
 from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_rerun_values import set_clock
 from tests.training.test_retry_edits import submit  # noqa: F401
+from tests.training.test_retry_marks import begin
 from tests.training.test_skipped_rounds import STAGES
 
 
@@ -133,3 +136,12 @@ def test_an_unrelated_once_may_follow_a_run_that_is_trained_again(cluster):
 dl.train(lambda gang: print(START), workers=1), dl.once("mail", int), lose_machine(), answer("ended")
 """
     assert answer_of(cluster, or_refusal(program)) == ["ended"]
+
+
+@open_bug("its first values are sealed with the token")
+def test_a_run_with_a_label_is_kept_under_a_new_token(make_cluster):
+    program = "stage('m', 1, label=uuid.uuid4().hex), wait(), answer(dl.load_checkpoint('m').run)"
+    begin(cluster := make_cluster(nodes=2), f"answer_refusals()\n{program}")
+    cluster.down(), (cluster.dir / "token").write_text(os.urandom(32).hex()), cluster.up()
+    wait_for(lambda: (cluster.work / "answer").exists() and (cluster.work / "answer").read_text())
+    assert (cluster.work / "answer").read_text() == '["r1"]'

@@ -1,5 +1,7 @@
 """A retry does finished work again if something around it has changed that no file of the user's shows."""
 
+import pytest
+
 from tests.cli.test_libraries import environment, wheel
 from tests.support.seccomp import skip_without_file_guard
 from tests.training.restarting import answer_of
@@ -81,3 +83,14 @@ def test_a_retry_notices_an_edit_in_the_users_cache(request, monkeypatch, tmp_pa
         file.write_text(rate)
         found += night(f"answer(*dl.train(lambda gang: int(open('{file}').read()), workers=1).values)")
     assert found == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the try's end was noted by the old clock")
+def test_a_retry_notices_a_new_file_though_the_controllers_clock_was_set_back(request, monkeypatch, tmp_path):
+    skip_without_file_guard()
+    shift_clocks(monkeypatch, tmp_path, "3600 * ('drumline.control' in sys.orig_argv)")
+    night, cluster = map(request.getfixturevalue, ["submit", "cluster"])
+    (flag := tmp_path / "prices/flag").parent.mkdir()
+    program = f"answer(*dl.train(lambda gang: os.path.exists('{flag}'), workers=1).values)"
+    night(program), cluster.down(), shift_clocks(monkeypatch, tmp_path, 0), cluster.up(), flag.touch()
+    assert night(program) == [True]

@@ -111,3 +111,14 @@ append(dl.read_parquet(files), "out"), [each.unlink(missing_ok=True) for each in
 """
     job = run(shared_cluster, tmp_path, program, "loss", "taken")
     assert not job.returncode, job.output
+
+
+@open_bug("only the opens of that folder on the job's hosts are seen")
+def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, tmp_path):
+    pl.select(v=1).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    program = """
+os.link(next(HERE.glob("out/*.parquet")), servers_view := HERE / os.environ["DRUMLINE_ATTEMPT"])
+write(dl.from_polars(pl.read_parquet(servers_view) * 2), "out"), point("written")
+"""
+    run(shared_cluster, tmp_path, program, "loss", "written")
+    assert rows_in(tmp_path) == [2]

@@ -45,3 +45,35 @@ for day, files in {7: sorted(HERE.glob("in/*"))}.items():
     write(dl.from_polars(pl.read_parquet(files)), "out"), list(map(os.remove, files)), point("taken")
 """
     assert is_refused(run(shared_cluster, tmp_path, program, "loss", "taken")) and rows_in(tmp_path) == [1]
+
+
+SCORING = """import uuid
+batch = {value}
+if files := list(HERE.glob("in/*")):
+    append(dl.read_parquet(files).with_columns(batch=pl.lit(batch)), "table"), list(map(os.remove, files))
+point("taken")
+write(read("table").{use}, "out")
+"""
+OF_BATCH = "filter(c('batch') == batch)"
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("value", ["uuid.uuid4().hex", "dt.datetime.now()", "time.time()"])
+def test_no_write_goes_on_with_another_id_than_a_skipped_one_had(shared_cluster, tmp_path, value):
+    arrive(tmp_path, a=[1])
+    job = run(shared_cluster, tmp_path, SCORING.format(value=value, use=OF_BATCH), "loss", "taken")
+    assert is_refused(job) and 'batch = dl.once("batch"' in job.output and not list(tmp_path.glob("out/*"))
+
+
+@pytest.mark.parametrize(
+    "value, use",
+    [
+        ("dl.once('batch', dt.datetime.now)", OF_BATCH),
+        ("dt.datetime.now()", "with_columns(at=dt.datetime.now())"),
+    ],
+    ids=["the advice", "a time of its own"],
+)
+def test_one_that_shares_no_new_value_with_it_goes_on(shared_cluster, tmp_path, value, use):
+    arrive(tmp_path, a=[1])
+    job = run(shared_cluster, tmp_path, SCORING.format(value=value, use=use), "loss", "taken")
+    assert not job.returncode and rows_in(tmp_path) == [1], job.output
