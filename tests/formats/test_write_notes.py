@@ -104,7 +104,7 @@ def test_what_release_0_7_0_added_opens_whole():
 
 
 ORDERED_NOTES = [
-    msgspec.structs.replace(NOTES_OF_0_7[0], sequence=["reader", "b", "a"]),
+    msgspec.structs.replace(NOTES_OF_0_7[0], sequence=["reader", "b", "a"], new_variables={"batch"}),
     Entry("m", 4, "open", (), places.Place((), (), PLACE.round, 3, "above", exact="exact", has_list=True)),
 ]
 

@@ -120,5 +120,5 @@ def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, t
 os.link(next(HERE.glob("out/*.parquet")), servers_view := HERE / os.environ["DRUMLINE_ATTEMPT"])
 write(dl.from_polars(pl.read_parquet(servers_view) * 2), "out"), point("written")
 """
-    run(shared_cluster, tmp_path, program, "loss", "written")
+    run(shared_cluster, tmp_path, program, "retry", "written")
     assert rows_in(tmp_path) == [2]

@@ -57,7 +57,6 @@ write(read("table").{use}, "out")
 OF_BATCH = "filter(c('batch') == batch)"
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("value", ["uuid.uuid4().hex", "dt.datetime.now()", "time.time()"])
 def test_no_write_goes_on_with_another_id_than_a_skipped_one_had(shared_cluster, tmp_path, value):
     arrive(tmp_path, a=[1])

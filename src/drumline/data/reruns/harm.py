@@ -12,6 +12,7 @@ from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import Earlier, WriteNote
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import advice, fresh
+from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.retries import last_end
 
 
@@ -42,6 +43,7 @@ class Harm:
             self._check_own_result()
             self._check_other_folder()
             self._check_other_stamp()
+            self._check_skipped_values()
         for each in (each for each in in_folder if each.is_ahead and each.is_whole):
             if not (self._overwrite and (self._is_another_round(each) or self._precedes(each, in_folder))):
                 self._check_can_be_made_again(each)
@@ -112,6 +114,28 @@ class Harm:
         for old in alike:
             if _is_like(old.folder, new.folder, stamps) and _may_have_rows(old.folder):
                 raise _written_elsewhere(old)
+
+    def _check_skipped_values(self) -> None:
+        """A write above this one, which the program has skipped, keeps the first value of a variable."""
+        new, history = self._new, self._history
+        for _, old in history.log.notes(WriteNote) if new.new_variables else ():
+            if old.folder == new.folder or old.place.lines == new.place.lines:
+                return
+            is_in_scope = old.place.round in (new.place.round, Round())
+            if is_in_scope and (names := sorted(old.new_variables & new.new_variables)):
+                seen = history.seen_by(self._caller, old.tag)
+                is_skipped = seen.is_ahead or seen.is_kept_by_once
+                is_made_again = any(
+                    history.notes[tag][1].place.lines == old.place.lines for tag in history.callers
+                )
+                is_made_again |= history.log.has_written_in(old.folder)
+                if is_skipped and not is_made_again and _may_have_rows(old.folder):
+                    raise ResumeError(
+                        f"write_parquet: this code is running again, and has skipped its write to "
+                        f"{old.folder}, whose rows have an earlier value of {names[0]}. Nothing was written. "
+                        f"{advice.keep_values(*names)}. To go on now, retry with the first value written "
+                        "into the script"
+                    )
 
     def _check_can_be_made_again(self, write: Earlier) -> None:
         may_be_mended = self._overwrite and self._is_retry_of(write)

@@ -79,6 +79,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     added_steps: set[str] = set()  # Those that get no row from its own folder.
     read: ReadFiles | None = None  # Its input that the job has not written.
     sequence: list[str] = []  # The readers and steps that rows from outside its folder pass, in their order.
+    new_variables: set[str] = set()  # The program's variables whose new time or id it uses.
 
     @property
     def request(self) -> tuple[object, ...]:

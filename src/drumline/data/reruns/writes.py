@@ -33,7 +33,7 @@ from drumline.data.reruns.description import (
     nodes_of,
     paths_form,
 )
-from drumline.data.reruns.forewarning import warn_of_new_values
+from drumline.data.reruns.forewarning import new_variables, warn_of_new_values
 from drumline.data.reruns.ledger import Ledger, WriteCall, ask, ledger_of
 from drumline.data.reruns.listings import FixedFiles
 from drumline.data.reruns.queries import queries_of, with_fixed_files
@@ -83,6 +83,8 @@ def write_once(
     note = replace(note, newest_ns=max((file.modified_ns for file in outside), default=0))
     brought = ""
     warn_of_new_values(log, "write_parquet", name, [plan])
+    if log.is_kept:
+        note = replace(note, new_variables=new_variables(name, plan))
     if caller.step:
         brought = f"{note.height}x{digest_of([note.rows, arrivals.made_by_hand(outside)])[:16]}"
         if any(each.mark.moment == caller.mark.partition("_")[0] != "" for each in folder.receipts):
