@@ -109,7 +109,8 @@ def check_one_attempt_could_have_given_it(folder):
     table = pl.read_parquet(folder / "out/**/*.parquet", hive_partitioning=False)
     scores, tonight = pl.read_parquet(folder / "scores/*.parquet"), table.filter(pl.col("v") >= 10)
     assert {*tonight["stamp"], *scores["stamp"]} == {seen["stamp"]}
-    assert {f"{each // 20}.parquet" for each in tonight["v"]} == set(map(os.path.basename, seen["files"]))
+    listed = {*map(os.path.basename, seen["files"]), *(folder / "marks").read_text().split()}
+    assert {f"{each // 20}.parquet" for each in tonight["v"]} == listed
     assert sorted([*seen["trained"], *scores["v"]]) == sorted(table["v"])
     return seen
 
@@ -152,4 +153,6 @@ def test_a_night_is_right_or_refused(shared_cluster, tmp_path, seed):
             must_go_on = stop == "training" and (kept == ALL_KEYS or (way == "loss" and not is_retry))
             assert seen["start"] == 2 or not must_go_on
             break
-        assert kept != ALL_KEYS and re.search("ResumeError|no input", job.output)
+        has_deleted_its_input = "files" in kept and not (tmp_path / "in/1.parquet").exists()
+        stops = "ResumeError|no input" + "|[Nn]o such file" * has_deleted_its_input
+        assert kept != ALL_KEYS and re.search(stops, job.output)
