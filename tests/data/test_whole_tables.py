@@ -305,3 +305,28 @@ def test_so_it_does_with_a_key_of_any_type(tmp_path):
     rows = pl.DataFrame(schema=schema)
     dl.from_polars(rows).write_parquet(tmp_path / "day=1", partition_by=list(schema)[:-1])
     assert dl.read_parquet(tmp_path / "day=1").collect().schema == rows.schema
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_partition_that_was_dropped_may_get_an_empty_folder_again(tmp_path):
+    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
+    shutil.rmtree(tmp_path / "day=1")
+    with pytest.raises(dl.TaskError):
+        by_day([1]).map_batches(lambda _: 1 / 0).write_parquet(tmp_path / "day=1")
+    assert dl.read_parquet(tmp_path).count() == 2
+
+
+@pytest.mark.xfail(strict=True)
+def test_the_text_none_has_a_partition_beside_that_of_nulls(tmp_path):
+    by_day(["Mon", None]).write_parquet(tmp_path, partition_by="day")
+    by_day(["None"]).write_parquet(tmp_path / "day=None")
+    assert dl.read_parquet(tmp_path).collect()["day"].to_list() == ["Mon", "None", None]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_folder_named_like_a_glob_is_itself_in_s3_too(s3_store):
+    options = {"storage_options": s3_store.options()}
+    dl.range(7).write_parquet("s3://b/t1", **options)
+    assert dl.read_parquet("s3://b/t[1]", **options).count() == 7
+    dl.range(3).write_parquet("s3://b/t[1]", **options)
+    assert dl.read_parquet("s3://b/t[1]", **options).count() == 3

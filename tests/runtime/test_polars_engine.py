@@ -20,3 +20,17 @@ def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, h
         return {tuple(frame["x"]) for frame in frames}
 
     assert len(dl.get(results.remote())) == 1
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_sum_over_large_files_still_streams(tmp_path):
+    pl.select(id=pl.int_range(1_000_000)).write_parquet(path := tmp_path / "a.parquet")
+
+    @dl.remote
+    def largest_batch():
+        sizes, rows = [], pl.scan_parquet([path] * 5)
+        rows = rows.map_batches(lambda frame: sizes.append(len(frame)) or frame, streamable=True)
+        rows.group_by(key=pl.col("id") % 50).mean().collect()
+        return max(sizes)
+
+    assert dl.get(largest_batch.remote()) <= 1_000_000

@@ -4,6 +4,7 @@ import itertools
 import random
 from collections import Counter
 
+import numpy as np
 import polars as pl
 import pytest
 
@@ -201,3 +202,15 @@ def test_tasks_that_are_late_together_leave_the_free_slots_to_new_ones(is_urgent
     world.now += 8
     world.decide()
     assert len(world.running) == SLOTS and sum(runs > 1 for runs in world.runs.values()) == backups
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("shape", [(100,), (1,), (100, 2)])
+def test_a_function_may_fill_one_array_again_and_again(connected, shape):
+    def fill(_):
+        values = np.zeros(shape)
+        for values[:] in range(3):
+            yield pl.DataFrame({"v": values})
+
+    got = dl.range(1).map_batches(fill).collect()["v"].to_numpy()
+    assert np.array_equal(got, np.concatenate([np.full(shape, each) for each in range(3)]))
