@@ -6,13 +6,15 @@
 
 **Cause.** Polars' streaming engine evicts groups from a table with a randomly seeded hash. Polars also reads row groups in any order for a query that seems not to depend on it.
 
-**Fix.** Workers get an engine of their own. It keeps the rows' order, and collects in memory if the query has groups and gives floats. An engine that the user names still counts.
+**Fix.** Workers get an engine of their own. It keeps the rows' order, and collects in memory if the query has groups, gives floats, and scans at most 2 million rows. An engine that the user names still counts.
 
 | Tried, on one thread | Result |
 |---|---|
 | The in-memory engine for everything | `collect_batches` of 40 million rows peaked at 703 MB in place of 123. A sum over a scan still gave 2 results in 3 calls |
 | A table of 1 or 2 groups (`POLARS_HOT_TABLE_SIZE`) | No more memory, and a small frame repeated. A scan gave up to 3 results in 3 calls |
+| A table of 2 or of 4 million groups, with the rows in order | 3 results in 3 calls, for 50 groups |
+| In memory whatever the input's size | A sum by group of those 40 million rows peaked at 2,370 MB in place of 124. An independent check (a model) had a sound task killed by it |
 
-The cost is memory: a sum by group of those 40 million rows peaks at 2,370 MB in place of 124. Sinks, `collect_batches` and `collect_async` still stream.
+So a sum over larger files is still open, as an expected failure. Sinks, `collect_batches` and `collect_async` also stream.
 
 **Test.** `tests/runtime/test_polars_engine.py`.

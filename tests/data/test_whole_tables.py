@@ -252,7 +252,7 @@ def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monke
 
 @pytest.mark.parametrize(
     "values",
-    [("New York", "San Jose"), (True, False), (None, 1), (datetime(2027, 1, 9), datetime(2027, 1, 8))],
+    [("New York", "San Jose"), (True, False), (datetime(2027, 1, 9), datetime(2027, 1, 8))],
 )
 def test_a_partition_is_not_written_again_under_another_spelling(tmp_path, s3_store, values):
     options = {"overwrite": True, "storage_options": s3_store.options()}
@@ -307,23 +307,29 @@ def test_so_it_does_with_a_key_of_any_type(tmp_path):
     assert dl.read_parquet(tmp_path / "day=1").collect().schema == rows.schema
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_partition_that_was_dropped_may_get_an_empty_folder_again(tmp_path):
     by_day(range(3)).write_parquet(tmp_path, partition_by="day")
     shutil.rmtree(tmp_path / "day=1")
     with pytest.raises(dl.TaskError):
         by_day([1]).map_batches(lambda _: 1 / 0).write_parquet(tmp_path / "day=1")
     assert dl.read_parquet(tmp_path).count() == 2
+    if "user.drumline.written" in os.listxattr(tmp_path / "day=0"):  # Not every file system keeps them.
+        (tmp_path / "day=1").mkdir()
+        assert dl.read_parquet(tmp_path).count() == 2
 
 
-@pytest.mark.xfail(strict=True)
+def test_none_is_the_partition_of_nulls_among_numbers(tmp_path):
+    by_day([1, None]).write_parquet(tmp_path, partition_by="day")
+    with pytest.raises(dl.PlanError, match="the same partition"):
+        by_day([None]).write_parquet(tmp_path / "day=None")
+
+
 def test_the_text_none_has_a_partition_beside_that_of_nulls(tmp_path):
     by_day(["Mon", None]).write_parquet(tmp_path, partition_by="day")
     by_day(["None"]).write_parquet(tmp_path / "day=None")
     assert dl.read_parquet(tmp_path).collect()["day"].to_list() == ["Mon", "None", None]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_folder_named_like_a_glob_is_itself_in_s3_too(s3_store):
     options = {"storage_options": s3_store.options()}
     dl.range(7).write_parquet("s3://b/t1", **options)

@@ -22,7 +22,6 @@ def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, h
     assert len(dl.get(results.remote())) == 1
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_sum_over_large_files_still_streams(tmp_path):
     pl.select(id=pl.int_range(1_000_000)).write_parquet(path := tmp_path / "a.parquet")
 
@@ -34,3 +33,15 @@ def test_a_sum_over_large_files_still_streams(tmp_path):
         return max(sizes)
 
     assert dl.get(largest_batch.remote()) <= 1_000_000
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Polars' streaming engine adds in a random order"
+)
+def test_a_sum_over_large_files_has_the_same_bits_every_time(tmp_path):
+    pl.select(id=pl.int_range(3_000_000)).write_parquet(path := tmp_path / "a.parquet")
+    query = (
+        pl.scan_parquet(path).group_by(pl.col("id") % 500).agg(x=(1 / (pl.col("id") + 3)).sum()).sort("id")
+    )
+    results = dl.remote(lambda: {tuple(query.collect()["x"]) for _ in range(10)})
+    assert len(dl.get(results.remote())) == 1

@@ -3,9 +3,12 @@
 import contextlib
 import copy
 import os
+import re
 from typing import Any
 
 import polars as pl
+
+MOST_SCANNED_ROWS = 2_000_000  # Larger files may not fit in memory.
 
 
 class _Repeatable(pl.StreamingEngine):
@@ -20,13 +23,15 @@ class _Repeatable(pl.StreamingEngine):
 
 def _engine_for(queries: list[pl.LazyFrame]) -> pl.Engine:
     chosen = os.environ.get("POLARS_ENGINE_AFFINITY")  # The program's `pl.Config` comes this way too.
-    is_in_memory = chosen == "in-memory" if chosen else any(map(_may_add_floats_by_group, queries))
+    is_in_memory = chosen == "in-memory" if chosen else any(map(_is_small_sum_by_group, queries))
     return pl.InMemoryEngine() if is_in_memory else pl.StreamingEngine()
 
 
-def _may_add_floats_by_group(query: pl.LazyFrame) -> bool:
+def _is_small_sum_by_group(query: pl.LazyFrame) -> bool:
     with contextlib.suppress(pl.exceptions.PolarsError):  # The query raises it again, in its own words.
-        return "Float" in str(query.collect_schema()) and "AGGREGATE" in query.explain(optimized=False)
+        if "Float" in str(query.collect_schema()) and "AGGREGATE" in (plan := query.explain(optimized=False)):
+            rows = [int(each) for each in re.findall(r"ESTIMATED ROWS: (\d+)", plan)]
+            return len(rows) >= plan.count(" SCAN") and sum(rows) <= MOST_SCANNED_ROWS
     return False
 
 

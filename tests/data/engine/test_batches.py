@@ -204,7 +204,6 @@ def test_tasks_that_are_late_together_leave_the_free_slots_to_new_ones(is_urgent
     assert len(world.running) == SLOTS and sum(runs > 1 for runs in world.runs.values()) == backups
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("shape", [(100,), (1,), (100, 2)])
 def test_a_function_may_fill_one_array_again_and_again(connected, shape):
     def fill(_):

@@ -94,8 +94,10 @@ def same_partitions(name: str, siblings: Iterable[str]) -> list[str]:
     """The names that give a reader the same key and value as this one. Python spells a null `None`."""
     [(key, value)] = partition_of(name).items()
     values = {each: own[key] for each in siblings if key in (own := partition_of(each))}
+    if value == "None" and _type_of(key, set(values.values())) != pl.String:
+        value = None
     texts = {value, *values.values()}
-    meanings: dict[str | None, object] = {each: None if each == "None" else each for each in texts}
+    meanings: dict[str | None, object] = {each: each for each in texts}
     if (dtype := _type_of(key, texts)) != pl.String:
         with suppress(pl.exceptions.PolarsError):
             meanings = dict(zip(texts, _parse(texts, schema={"value": dtype}).to_physical(), strict=True))

@@ -177,7 +177,7 @@ class Listing:
                 files.append(file)
                 continue
             root, found = path, []
-            if self.storage.is_local or not is_pattern:
+            if self.storage.is_local or not is_pattern or (may_be_name and search.is_folder(path)):
                 found = search.find(path, [], self._leftovers)
             if not found and is_pattern:
                 root = WILDCARD.split(path)[0].rpartition("/")[0]

@@ -9,7 +9,7 @@ from posixpath import dirname
 from drumline.data.io.enclosing import upwards
 from drumline.data.io.folders import FolderSearch
 from drumline.data.io.receipts import home_of, is_within, receipt_at
-from drumline.data.io.slips import digest_of
+from drumline.data.io.slips import digest_of, is_later_folder
 from drumline.data.io.storage import File, Inode
 from drumline.data.io.written_names import written_by
 
@@ -31,7 +31,11 @@ def lost_partitions(search: FolderSearch, files: Collection[File], named: Collec
         # Each has replaced those before it, which lie further in.
         writes = list(accumulate((newest[each][0] for each in upwards(folder) if each in newest), max))
         is_noted = any((each.write, digest_of(folder, each.folder)) in noted for each in writes)
-        if folder in filled or is_noted or (writes and writes[-1].folder == folder):
+        if (
+            folder in filled
+            or (is_noted and not is_later_folder(folder))
+            or (writes and writes[-1].folder == folder)
+        ):
             yield f"{folder} has none of the files that write_parquet put there, {_ADVICE}"
     with_slips, emptied = {slip.write for slip in slips}, {slip.folder for slip in slips if not slip.parts}
     for table, (receipt, file) in newest.items():

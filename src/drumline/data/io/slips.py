@@ -5,6 +5,8 @@ folder there, and goes with its partition. So it tells a lost file from a droppe
 from a restore. On a disk the folder itself shows whether it was dropped, and the slip lies by the receipt.
 """
 
+import contextlib
+import errno
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -18,6 +20,7 @@ from drumline.data.io.written_names import WriteId, written_by
 
 SLIP = ".drumline-slip-"
 SLIPS_FOLDER = ".drumline"
+_ATTRIBUTE = "user.drumline.written"
 _NAME = re.compile(rf"(.*)/{re.escape(SLIP)}(\d+)-(\d+)-(\w+)(?:\.(\d+)-(\w+))?(?:\.in-(\w+))?", re.DOTALL)
 
 
@@ -45,6 +48,21 @@ def slip_at(path: str) -> Slip | None:
 
 def digest_of(partition: str, table: str) -> str:
     return xxhash.xxh64_hexdigest(os.fsencode(partition[len(table) + 1 :]))
+
+
+def mark_folder(folder: str) -> None:
+    """On a disk a slip outlives its folder, so it must not speak for a later one of that name."""
+    with contextlib.suppress(OSError):
+        os.setxattr(folder, _ATTRIBUTE, b"")
+
+
+def is_later_folder(folder: str) -> bool:
+    """False on a file system without extended attributes."""
+    try:
+        os.getxattr(folder, _ATTRIBUTE)
+    except OSError as error:
+        return error.errno == errno.ENODATA
+    return False
 
 
 def slips_on_disk(write: WriteId, parts: Mapping[str, int], table: str) -> list[Slip]:

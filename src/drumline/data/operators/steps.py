@@ -155,6 +155,7 @@ class CallFunction:
                     f"{self.label} must return a polars.DataFrame or yield several, not "
                     f"{type(result).__module__}.{type(result).__qualname__}"
                 )
+            result = _with_own_arrays(result)
             if self.declared is None:
                 if result.width:
                     yield result
@@ -170,6 +171,23 @@ class CallFunction:
             yield from result if several else [result]
         except (Exception, SystemExit, pl.exceptions.PanicException) as error:
             raise task_error(error, self.label) from None
+
+
+def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
+    """Polars shares a NumPy array's memory, which the function may fill again while small frames are held."""
+
+    def own(column: pl.Series) -> pl.Series:
+        item: Any = column.dtype
+        while isinstance(item, pl.Array):
+            item = item.inner
+        is_numpys = item.is_numeric() and item not in (pl.Decimal, pl.Int128, pl.UInt128)
+        if is_numpys and column.n_chunks() == 1 and not column.has_nulls():
+            with contextlib.suppress(RuntimeError):  # It has nulls within.
+                return pl.Series(column.name, column.to_numpy(allow_copy=False).copy(), column.dtype)
+        return column
+
+    is_small = frame.height and codec.size_of(frame) <= 4 * sizes.FRAME_BYTES
+    return pl.DataFrame({each.name: own(each) for each in frame}) if is_small else frame
 
 
 def _rejoined(parts: Frames) -> Frames:
