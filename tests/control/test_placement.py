@@ -216,3 +216,20 @@ def test_a_resumed_run_waits_for_its_kind_of_processor(fate):
         bench.register("n3")
     bench.wait(NODE_RETURN_S if fate == "gone" else 5)
     assert nodes_of(answer) == ({"n0", "n1"} if fate == "gone" else {"n2", "n3"})
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("is_own", [True, False])
+def test_it_does_not_wait_for_its_own_actor_nor_for_ever_for_anothers(is_own):
+    bench = Bench(nodes=4, slots=2, hosts=4)
+    for id in "n0", "n1":
+        bench.kill(id)
+        bench.nodes[id].processor = Processor("newer")
+    program = bench.program()
+    program.admit(run := program.open_run(4, name="model"))
+    program.commit(run, 1, final=True).result()
+    (program if is_own else bench.program()).want(1, kind="actor")
+    bench.register("n0"), bench.register("n1")
+    answer = program.admit(program.open_run(4, name="model", resume=True))
+    bench.wait(1 if is_own else NODE_RETURN_S + 1)
+    assert answer.done and nodes_of(answer) == {"n0", "n1"}

@@ -102,6 +102,28 @@ def test_a_call_that_would_reach_a_server_is_held(tmp_path, monkeypatch, code, i
             assert is_readable(server) == ("allow" in code)
 
 
+@pytest.mark.xfail(strict=True)
+def test_a_signal_is_held_unless_it_is_for_the_replica_or_its_child(tmp_path):
+    code = f"""
+import signal, subprocess
+subprocess.Popen(["sleep", "9"]).kill(), os.kill(os.getpid(), signal.SIGCONT), os.kill({os.getpid()}, 0)
+libc = ctypes.CDLL(None, use_errno=True)
+assert libc.syscall(425, 1, ctypes.create_string_buffer(120)) == -1  # `io_uring_setup`.
+os.kill({os.getpid()}, signal.SIGCONT)
+"""
+    with guarded(tmp_path, PROGRAM, code) as (overseer, _):
+        assert overseer.recv(4096).decode() == f"contact process {os.getpid()} with signal {signal.SIGCONT:d}"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot see whether it has an address")
+def test_a_datagram_from_sendmsg_is_held(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        code = f"socket.socket(type=socket.SOCK_DGRAM).sendmsg([b'step 3'], [], 0, {server.getsockname()})"
+        with guarded(tmp_path, PROGRAM, code) as (overseer, _):
+            assert overseer.recv(4096)
+
+
 def test_a_held_call_goes_on_once_the_guard_is_lifted(tmp_path):
     (log := tmp_path / "log").write_text("kept")
     with guarded(tmp_path, PROGRAM, "pathlib.Path('log').write_text('new'); guard.await_lift()") as (

@@ -137,7 +137,7 @@ def test_set_up_that_differs_each_time_is_not_taken_for_a_timing(connected):
     def set_up(_):
         return np.random.default_rng().random(100_000)  # Too large for the first to come back.
 
-    with pytest.raises(dl.GangFailedError, match=r"step 4 ran again.* tracked 'state.weights' came out"):
+    with pytest.raises(dl.ResumeError, match=r"set-up makes another fit\.constant"):
         train("unseeded", set_up, lambda *_: None)
 
 
