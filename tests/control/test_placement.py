@@ -203,7 +203,7 @@ def test_a_resumed_run_waits_for_its_kind_of_processor(fate):
     program.admit(run := program.open_run(4, name="model"))
     program.commit(run, 1, final=True).result()
     if fate == "busy":
-        program.admit(other := program.open_run(4)).result()
+        program.admit(other := program.open_run(4, terms={"seed": "0"})).result()
     bench.register("n0"), bench.register("n1")
     if fate != "busy":
         bench.kill("n3")
@@ -218,7 +218,6 @@ def test_a_resumed_run_waits_for_its_kind_of_processor(fate):
     assert nodes_of(answer) == ({"n0", "n1"} if fate == "gone" else {"n2", "n3"})
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_own", [True, False])
 def test_it_does_not_wait_for_its_own_actor_nor_for_ever_for_anothers(is_own):
     bench = Bench(nodes=4, slots=2, hosts=4)

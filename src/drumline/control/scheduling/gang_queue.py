@@ -153,6 +153,8 @@ class GangQueue:
         if ticket.slots > free:
             return f"{needed}; {free} are available"
         room = ticket.in_reach(self.room(1))
+        if ticket.keeps_processor and not all(self._is_of_its_kind(ticket, node) for node, _ in room):
+            return f"{needed}, on the kind of processor that the run has had"
         if (in_reach := sum(slots for _, slots in room)) < ticket.slots:
             return f"{needed}; only {in_reach} of the {free} available are on nodes that it can reach"
         if (fitting := sum(slots // each for _, slots in room)) < ticket.awaited_workers:
@@ -294,14 +296,22 @@ class GangQueue:
         return self._membership.measurements.processors.get(node.id, ticket.processor) == ticket.processor
 
     def _can_keep_processor(self, ticket: Ticket) -> bool:
-        """Another kind gives other bits. So a run waits for busy nodes, and for a while for dead ones."""
-        timeout_s = math.inf if ticket.request.queue_timeout_s is None else ticket.request.queue_timeout_s
-        if ticket.processor is None or (waited_s := self._outbox.now - ticket.since) >= timeout_s / 2:
+        """Another kind gives other bits. So a run waits a while for its own, but not for its job's actors."""
+        request = ticket.request
+        timeout_s = math.inf if request.queue_timeout_s is None else request.queue_timeout_s
+        if ticket.processor is None or self._outbox.now - ticket.since >= min(NODE_RETURN_S, timeout_s / 2):
             return False
-        nodes = self._membership.could_return() if waited_s < NODE_RETURN_S else self._membership.infos()
-        serving = (node for node in nodes if node.id not in self._membership.draining)
-        room = ticket.in_reach([(node, node.slots) for node in serving if self._is_of_its_kind(ticket, node)])
-        return not ticket.misfit([node for node, _ in room])
+        own: Counter[str] = Counter()
+        for held in self._table.leases.values():
+            if held.lease.caller.job == request.caller.job and (
+                held.lease.kind == "actor" or held.lease.in_group
+            ):
+                own[held.machine.info.id] += held.slots
+        serving = (
+            node for node in self._membership.could_return() if node.id not in self._membership.draining
+        )
+        room = [(node, node.slots - own[node.id]) for node in serving if self._is_of_its_kind(ticket, node)]
+        return sum(slots // ticket.slots_per_worker for _, slots in ticket.in_reach(room)) >= ticket.workers
 
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
