@@ -102,7 +102,6 @@ def test_a_call_that_would_reach_a_server_is_held(tmp_path, monkeypatch, code, i
             assert is_readable(server) == ("allow" in code)
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_signal_is_held_unless_it_is_for_the_replica_or_its_child(tmp_path):
     code = f"""
 import signal, subprocess

@@ -7,6 +7,7 @@ It runs this module's `main`, without installed libraries.
 
 import contextlib
 import ctypes
+import errno
 import marshal
 import os
 import select
@@ -56,6 +57,7 @@ class FileGuard:
         calls = {
             call: None if sees_reads and "open" in call else _ASKED_IF.get(call) for call in seccomp.CALLS
         }
+        calls |= {"kill": (1, 0xFF), "io_uring_setup": None}  # Signal 0 is only a test.
         listener = seccomp.install(self._supervisor.pid, calls)
         kill_when_closed(lifeline, os.getpid())
         try:
@@ -120,6 +122,11 @@ class _Judge:
                     self.allowed.remove(inode)
                     return ""
                 return self._contacting(pid, question.read(at, length & 0xFF))
+            case "io_uring_setup":
+                return ""
+            case "kill":
+                target = abs(ctypes.c_int(arguments[0]).value)
+                return "" if _is_guarded(target) else f"contact process {target} with signal {arguments[1]}"
             case "open" | "openat":
                 return self._opening(next_path(), arguments[0])
             case "openat2":
@@ -184,6 +191,15 @@ class _Judge:
         return "__pycache__" in path.parts or not self._made.isdisjoint((path, *path.parents))
 
 
+def _is_guarded(pid: int) -> bool:
+    """Whether it is the replica, descends from it, or has gone. For 0, the caller's own group, it is too."""
+    with contextlib.suppress(OSError):
+        while pid != os.getppid():
+            if not (pid := int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])):
+                return False
+    return True
+
+
 def _entry(path: str) -> Path:
     """An absolute path, with the links among its folders followed."""
     folder, name = os.path.split(path.rstrip("/"))
@@ -240,6 +256,8 @@ def _supervise(member: socket.socket) -> None:
                 if harm:
                     held.append(question.id)
                     os.write(overseer, harm.encode(errors="backslashreplace"))
+                elif question.call == "io_uring_setup" and not is_lifted:
+                    seccomp.answer(listener, question.id, errno.ENOSYS)  # So its user makes plain calls.
                 else:
                     seccomp.answer(listener, question.id)
             while is_lifted and held:
