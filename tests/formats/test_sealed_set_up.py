@@ -11,7 +11,7 @@ from drumline.training.member.carried.reader import ChangeReader
 from drumline.training.member.carried.texts import Texts
 from drumline.training.member.set_up import sealed_record
 from drumline.training.member.set_up.first_values import value_of
-from drumline.training.member.set_up.record import compare, record_of
+from drumline.training.member.set_up.record import Record, compare, record_of
 from drumline.training.old import set_up_record
 
 FIXTURE = Path(__file__).with_name("sealed-5.bin")
@@ -47,3 +47,12 @@ def test_a_strided_tensor_is_compared_with_its_copy(added):
     now = record_of(roots := {"turned": x.T, "column": x[:, 1], "expanded": x[:1].expand(4, 3)})
     first = set_up_record.unseal(FIXTURE.with_name("strided-5.bin").read_bytes(), None, now)
     assert [pair.name for pair in compare(first, now)[0]] == [*roots] * added
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stored digest has its address in it")
+def test_a_strided_tensor_without_a_copy_is_no_edit():
+    now = record_of({"turned": pytest.importorskip("torch").arange(6.0).reshape(2, 3).T})
+    stored = Record.decode(FIXTURE.with_name("strided-5.bin").read_bytes())
+    bare = Record([node._replace(kept=None) if node.kind == "array" else node for node in stored.nodes])
+    first = set_up_record.unseal(bare.encode(), None, now)
+    assert "turned" not in [pair.name for pair in compare(first, now)[0]]

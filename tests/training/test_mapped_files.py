@@ -139,3 +139,23 @@ def test_results_that_set_up_has_wiped_again_stop_the_run(path):
 
     with pytest.raises(dl.ResumeError, match=r"set-up has written to .*fit\.cells"):
         train(fit, "wiped")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=dl.ResumeError, reason="a resume does not know how far lost steps came"
+)
+def test_results_may_be_read_below_a_resumed_loop(path):
+    def fit(gang):
+        cells = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                if not path.with_name("resumed").exists():
+                    crash_once_saved(gang, "resumed", 4, at=6)
+                cells[batch["id"]] = 1
+        return cells.sum()
+
+    options = {"workers": 1, "name": "resumed", "checkpoint_every": 4}
+    with pytest.raises(dl.GangFailedError):
+        dl.train(fit, dl.range(80), max_restarts=0, **options)
+    path.with_name("resumed").touch()
+    assert dl.train(fit, dl.range(80), resume=True, **options).values == [80]

@@ -85,3 +85,14 @@ def test_a_key_that_no_code_spells_is_in_no_name():
     secret = "".join(reversed("terces a"))
     one, other = (digests_of({secret: n}) for n in (1, 2))
     assert {name for name, _ in one.items() ^ other.items()} == {"state.near.<key 0>"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the loop's own branches are read")
+def test_what_a_helpers_branch_on_the_clock_sets_differs_whenever_the_clock_does():
+    class Logger(SimpleNamespace):
+        def log(self, now):
+            if now - self.last > 60:
+                self.last, self.losses = now, []
+
+    one, other = (digests_of(Logger(last=last, losses=[])) for last in (0.1, 0.2))
+    assert "state.near.losses" in {name for name, _ in one.items() ^ other.items()}

@@ -125,8 +125,8 @@ class _Judge:
             case "io_uring_setup":
                 return ""
             case "kill":
-                target = abs(ctypes.c_int(arguments[0]).value)
-                return "" if _is_guarded(target) else f"contact process {target} with signal {arguments[1]}"
+                other = abs(ctypes.c_int(arguments[0]).value)
+                return "" if _is_guarded(other) else f"contact process {other} with signal {arguments[1]}"
             case "open" | "openat":
                 return self._opening(next_path(), arguments[0])
             case "openat2":
