@@ -114,3 +114,7 @@ def test_a_resume_must_name_other_features_or_labels(kind):
         run(3, unit=60)
     assert run(3, workers=1, changed=["workers"]) == 3
     assert run(4, unit=60, workers=1, changed=["labels"]) == 4
+
+
+def test_a_numpy_matrix_is_compared_like_an_array():
+    train("lightgbm", lambda rows: np.matrix(np.c_[rows["km"], rows["hour"]]))

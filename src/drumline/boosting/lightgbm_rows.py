@@ -108,8 +108,11 @@ def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
     if isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
         features = column_sums(table)
     elif hasattr(table, "shape"):
-        frame = table if isinstance(table, pd_DataFrame) else nw.from_native(table)
-        columns = (nw.from_native(frame[name], series_only=True) for name in frame.columns)
+        columns = (
+            (nw.from_native(each, series_only=True) for _, each in table.items())  # Its names may repeat.
+            if isinstance(table, pd_DataFrame)
+            else nw.from_native(table).iter_columns()
+        )
         features = np.hstack(
             [column_sums(each.to_numpy() if each.dtype.is_numeric() else ()) for each in columns]
         )

@@ -69,7 +69,7 @@ def _columns(arrays: Mapping[str, Any]) -> Iterator[tuple[str, np.ndarray]]:
             used = np.flatnonzero(matrix.getnnz(axis=0) >= EXCEPTIONS // 2)[:MOST_FEATURES]
             yield from zip((f"{name} {at}" for at in used), matrix[:, used].toarray().T, strict=True)
         elif array.ndim == 2 and array.shape[1] <= MOST_FEATURES:
-            yield from _columns({f"{name} {at}": each for at, each in enumerate(array.T)})
+            yield from _columns({f"{name} {at}": each for at, each in enumerate(np.asarray(array).T)})
         elif array.ndim == 1 and array.dtype.kind in "biufmM":
             yield name, array.view(np.int64) if array.dtype.kind in "mM" else array
         elif array.ndim == 1 and all(each is None or isinstance(each, str | bytes) for each in array):
