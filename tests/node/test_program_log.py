@@ -114,3 +114,13 @@ def test_gaps_delete_no_output_until_enough_has_followed_it(tmp_path, last, expe
         recorder.unwritten = chunk
         recorder.flush()
     assert all_of(recorder) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log is synced only when its program ends")
+def test_output_that_has_been_written_would_outlast_a_power_cut(tmp_path, monkeypatch):
+    synced, recorder = [], program_log.Recorder(tmp_path / "j1.0.log")
+    for name in "fsync", "fdatasync":
+        monkeypatch.setattr(os, name, synced.append)
+    recorder.unwritten = LogChunk(0, b"line\n")
+    recorder.flush()
+    assert synced

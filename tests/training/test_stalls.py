@@ -102,3 +102,14 @@ def test_a_rank_may_wait_for_a_task_for_longer_than_step_timeout(connected):
                     dl.get(dl.remote(time.sleep).remote(12))
 
     assert dl.train(fit, dl.range(20), workers=2, step_timeout=4, max_restarts=0).generations == 1
+
+
+@pytest.mark.xfail(strict=True, raises=dl.TaskError, reason="a hung task looks like a long one")
+def test_step_timeout_ends_a_wait_for_a_task_that_never_will(connected):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                dl.get(dl.remote(time.sleep).remote(10**6), timeout=15)
+
+    with pytest.raises(dl.GangFailedError):
+        dl.train(fit, dl.range(10), workers=1, step_timeout=8, max_restarts=0)

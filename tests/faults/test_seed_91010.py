@@ -1,0 +1,15 @@
+"""In this run, four ranks come to share a node of two slots."""
+
+import pytest
+
+from tests.faults.random_runs import run_seed
+from tests.faults.trial import RESIZING, prepare
+from tests.support.network import namespaces_work
+
+
+def test_a_crowded_gang_breaks_no_promise_but_that_of_its_nodes_memory(small_logs, tmp_path):
+    if not namespaces_work():
+        pytest.skip("needs iproute2, nftables and the right to make network namespaces")
+    outcome = run_seed(91010, prepare(small_logs, tmp_path, **RESIZING), tmp_path)
+    # That bug is open. Samples can miss it here, so `test_node_memory.py` has its strict expected failure.
+    assert [each for found in outcome.problems.values() for each in found if "bytes in all" not in each] == []
