@@ -10,6 +10,8 @@
 
 Ending work on every hung disk would cost actors that never use it. At first the node rejoined after 4 s, because a finished read cleared its ailment, and the gang was placed there again.
 
-**Cost.** That node's actors are lost, and a value that only it holds is out of reach meanwhile.
+An independent check (a model) then lost idle actors to a stall of 45 s, which used to be waited out. So a node with actors gets 300 s more.
 
-**Tests.** `tests/faults/scenarios/test_hung_disks.py`, the last two of `tests/control/test_trouble.py`, and `test_ailments.py` in `tests/faults` and `tests/simulation`.
+**Cost.** After that its actors are lost. A value that only it holds is out of reach meanwhile.
+
+**Tests.** `tests/faults/scenarios/test_hung_disks.py`, the last three of `tests/control/test_trouble.py`, and `test_ailments.py` in `tests/faults` and `tests/simulation`.

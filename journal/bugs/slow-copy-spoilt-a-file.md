@@ -16,6 +16,7 @@
 | Watch `open` from Python | It misses Polars' own writers, and children |
 
 The first version let a backup that was already due race that last run. An independent check (a model) found that a block which is slow everywhere was then repeated for ever. No backup now begins while an attempt runs alone.
+The same check found that a function inside an expression was missed, and that a query which lost a node waited for a leader. If nothing was written, that wait now ends after 6 s.
 
 **Cost.** A raced task waits for its rivals' ends, which takes up to 5 s on a silent machine. One that writes or prints takes twice as long, and its side effects happen once more.
 

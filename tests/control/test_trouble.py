@@ -117,3 +117,12 @@ def test_a_stall_of_most_disks_is_waited_out(nodes, hung):
             node.ailments = messages.Ailments("does not answer", is_stuck=is_stuck)
         bench.wait(20)
     assert "dead" not in states(bench)
+
+
+def test_a_stuck_node_with_an_actor_is_waited_for_as_a_dead_one_is():
+    (program := (bench := Bench()).program()).want(1, kind="actor")
+    bench.nodes[program.pool().leases[0].node].ailments = messages.Ailments("does not answer", is_stuck=True)
+    bench.wait(messages.NODE_RETURN_S - 1)
+    assert "dead" not in states(bench)
+    bench.wait(2)
+    assert "dead" in states(bench)

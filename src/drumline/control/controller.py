@@ -9,7 +9,7 @@ from drumline.control.backup.service import BackupService
 from drumline.control.draining import Draining
 from drumline.control.effects import Effect, Input, NotYet, Received, Reply, RequestId
 from drumline.control.moves import Moves
-from drumline.control.node_service import STUCK, NodeService
+from drumline.control.node_service import NodeService
 from drumline.control.outbox import Outbox
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.control.scheduling.preemption import Preemption
@@ -300,8 +300,7 @@ class Controller:
         self._outbox.now += elapsed_s
         for id in self._membership.silent(elapsed_s):
             self._nodes.give_up(id, "it fell silent")
-        for id in self._membership.stuck():
-            self._nodes.give_up(id, STUCK)
+        self._nodes.give_up_stuck()
         self._membership.ward_leases.expire()
         if self._rebuilt_at is None:
             return

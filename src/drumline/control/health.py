@@ -16,6 +16,7 @@ class Health:
     """The node repeats its `ailments` in each heartbeat. The rest is what others have met, and lapses."""
 
     ailments: Ailments = field(default_factory=Ailments)
+    unstuck_at: float = 0.0  # When it last said that its store was not stuck.
     failed_at: float = -math.inf  # When work last failed on it, and how.
     failure: str = ""
     refused_at: float = -math.inf  # When its disk last took no artifact from a writer.

@@ -90,6 +90,15 @@ class NodeService:
         self.hold_successors_back(id)
         self.node_died(id, cause, ends_processes=True)  # On a lone host, tasks have no lease.
 
+    def give_up_stuck(self) -> None:
+        """An actor's state cannot be made again, so its node gets as long as a dead one has to return."""
+        for id in self._membership.stuck():
+            machine = self._allocator.table.machines.get(id)
+            leases = [held.lease for held in machine.leases.values()] if machine else []
+            is_young = self._outbox.now - self._membership.live[id].health.unstuck_at < messages.NODE_RETURN_S
+            if not (is_young and any(lease.kind == "actor" or lease.in_group for lease in leases)):
+                self.give_up(id, STUCK)
+
     def hold_successors_back(self, id: str) -> None:
         """It may be paused or cut off, so what takes over from its processes waits until those have ended."""
         quiet_at = self._membership.quiet_at(id)

@@ -7,7 +7,7 @@ from tests.support.waiting import wait_for
 # The first call opens the file only after its copy has written it, and gets no further.
 PROGRAM = """
 import os, pathlib, sys, time
-import drumline as dl
+import drumline as dl, polars as pl
 
 HERE = pathlib.Path(sys.argv[1])
 
@@ -28,7 +28,11 @@ def save(frame):
     return frame
 
 rows = dl.range(8, blocks=8)
-assert rows.map_batches(save, schema={"id": int}).collect().height == 8
+if sys.argv[2] == "in an expression":
+    rows = rows.select(pl.col("id").map_elements(lambda id: save({"id": [id]})["id"][0], pl.Int64))
+else:
+    rows = rows.map_batches(save, schema={"id": int})
+assert rows.collect().height == 8
 state = pathlib.Path("/proc", (HERE / "first").read_text().split()[0], "status")
 try:
     is_killed = "zombie" in (text := state.read_text()) or int(text.split("ShdPnd:")[1].split()[0], 16) & 256
@@ -38,13 +42,13 @@ print(repr((HERE / "file").read_text()), bool(is_killed))
 """
 
 
-@pytest.mark.parametrize("is_paused", [False, True])
-def test_a_slow_copy_has_ended_and_has_spoilt_no_file_when_the_query_returns(make_cluster, is_paused):
+@pytest.mark.parametrize("case", ["plain", "paused", "in an expression"])
+def test_a_slow_copy_has_ended_and_has_spoilt_no_file_when_the_query_returns(make_cluster, case):
     cluster = make_cluster(nodes=2, slots=1)
-    program = cluster.start(cluster.write(PROGRAM), cluster.work)
+    program = cluster.start(cluster.write(PROGRAM), cluster.work, case)
     wait_for((cluster.work / "opened").exists, "the first call to open the file")
     node = "n0" if cluster.pid("n0") == int((cluster.work / "first").read_text().split()[1]) else "n1"
-    if is_paused:
+    if case == "paused":
         cluster.pause(node, in_reach=True)
     (cluster.work / "go").touch()
     assert program.wait().stdout.split() == ["'whole'", "True"]

@@ -88,13 +88,9 @@ async def plan_last_stage(
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
     coarse = set() if query.version.is_old else _cut_coarsely(plan)
     fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
-    in_expressions = {
-        node
-        for node in fenced
-        if query.version.calls_functions_once
-        and not isinstance(node, nodes.MapBatches)
-        and calls_function(node)
-    }
+    calling = {node for node in walk(plan) if not isinstance(node, nodes.MapBatches) and calls_function(node)}
+    query.has_function_in_expression |= bool(calling)
+    in_expressions = fenced & calling if query.version.calls_functions_once else set()
     trusting = (node for node in walk(plan) if isinstance(node, nodes.Select) and node.trusts_first_frames)
     trusted = {each for node in trusting for each in walk(node)}
     needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()

@@ -368,8 +368,8 @@ class Engine:
                 if not (runner.is_raced and self.scheduler.stop_rivals(executor, time.monotonic())):
                     return outputs
                 self.wake()
-                await work.rivals.outlast(runner)
-                if not work.stage.writes_files:
+                await work.rivals.outlast(runner, has_written := work.stage.writes_files)
+                if not has_written:
                     return outputs
                 self.scheduler.repeats(executor, time.monotonic())
         except ActorDiedError:

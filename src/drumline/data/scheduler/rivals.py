@@ -1,7 +1,10 @@
 """Which attempts at a task of a user's function overlap. See journal/bugs/slow-copy-spoilt-a-file.md."""
 
 import asyncio
+import contextlib
 from dataclasses import dataclass, field
+
+LONGEST_WAIT_S = 6.0  # If nothing was written. Only a leader can vouch for the end of a lost node's attempt.
 
 
 @dataclass(eq=False)
@@ -27,10 +30,12 @@ class Rivals:
     def of(self, runner: Runner) -> set[Runner]:
         return {each for task in runner.tasks for each in self._by_task.get(task, ())} - {runner}
 
-    async def outlast(self, winner: Runner) -> None:
+    async def outlast(self, winner: Runner, has_written: bool) -> None:
         """The caller has the others stopped."""
-        for loser in self.of(winner):
-            await loser.is_over.wait()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None if has_written else LONGEST_WAIT_S):
+                for loser in self.of(winner):
+                    await loser.is_over.wait()
         winner.is_raced = False
 
     def end(self, runner: Runner) -> None:
