@@ -177,6 +177,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [What workers inherit from the program](what-workers-inherit.md)
 - [Comparing large values at every call](comparing-at-every-call.md)
 - [Flags that say "set up"](set-up-flags.md)
+- [A simpler rule for such flags, and why it lost](simpler-rules-for-flags.md)
 - [A missed set-up is found by its values](set-ups-by-their-values.md)
 - [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md)
 
@@ -207,6 +208,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One record of a node's health](one-health-record.md)
 - [A node watches its workers' memory](memory-watch.md)
 - [Ending the processes of a paused machine](wardens.md)
+- [When a node without a leader ends its work](cut-off-nodes.md)
 - [Broken links and long outages](broken-links.md)
 
 ## Monitoring
