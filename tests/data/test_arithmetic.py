@@ -475,3 +475,11 @@ def test_functions_of_types_that_cannot_be_widened_are_right_or_refused(name, dt
     assert_frame_equal(UNWIDENED[name](dl.from_polars(fitting)).collect(), UNWIDENED[name](fitting))
     with pytest.raises(dl.PlanError, match="does not fit"):
         UNWIDENED[name](dl.from_polars(table(highest))).collect()
+
+
+def test_running_sums_across_columns_are_refused_unless_they_are_floats(connected):
+    frame = pl.DataFrame({"key": [0], "x": [100], "y": [100]}).cast(pl.Int8)
+    with pytest.raises(dl.PlanError, match="cannot check"):
+        dl.from_polars(frame).group_by("key").agg(sums := pl.cum_sum_horizontal("x", "y")).collect()
+    found = dl.from_polars(frame.cast(pl.Float64)).group_by("key").agg(sums).collect()
+    assert found.rows() == [(0, [{"x": 100, "y": 200}])]

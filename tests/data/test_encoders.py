@@ -185,3 +185,12 @@ def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypa
     assert std == pytest.approx({"unpaid": 1, "farads": 2.888e-14, "quarters": 72.2}, rel=1e-3, abs=0)
     monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "6")
     assert dl.Scaler.fit(rows, "unpaid").std["unpaid"] < 1e-4
+
+
+def test_a_column_that_is_named_like_a_pattern_is_refused(tmp_path):
+    rows = dl.from_polars(pl.DataFrame({"^k$": [1, 2], "k": [3, 4]}))
+    for encoder in dl.Scaler, dl.Vocabulary:
+        with pytest.raises(dl.PlanError, match="Rename"):
+            encoder.fit(rows, ["^k$"])
+    with pytest.raises(dl.PlanError, match="Rename"):
+        rows.write_parquet(tmp_path, partition_by=["^k$"])

@@ -4,6 +4,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.training.member.map_reduce import libraries
 
 pytestmark = pytest.mark.usefixtures("only_loopback")
 
@@ -23,3 +24,10 @@ def test_a_scaler_does_not_blow_up_a_share_of_rounding_noise(connected):
     net, tax = pl.col("id") * 0.1, pl.col("id") * 0.25
     scaler = dl.Scaler.fit(dl.range(1000).select(unpaid=((net + tax) - net - tax) / net), "unpaid")
     assert abs(scaler.transform(pl.DataFrame({"unpaid": [0.01]})).item()) < 1000
+
+
+@is_open(AssertionError, "the settings that `map_reduce` compares are a list")
+def test_a_setting_that_a_newer_library_adds_is_noticed(monkeypatch):
+    before = libraries.settings()
+    monkeypatch.setattr("numpy._core._ufunc_config._sums_in_pairs", False, raising=False)
+    assert libraries.settings() != before

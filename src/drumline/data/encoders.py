@@ -302,6 +302,8 @@ def _types(operator: str, rows: Rows, names: Iterable[str]) -> pl.Schema:
     schema = rows.collect_schema()
     if missing := [name for name in names if name not in schema]:
         raise PlanError(f"{operator}: there is no column {missing[0]!r} among {schema.names()}.")
+    if odd := [name for name in names if name == "*" or (name[:1], name[-1:]) == ("^", "$")]:
+        raise PlanError(f"{operator}: Polars takes the name {odd[0]!r} for a pattern. Rename it.")
     return pl.Schema({name: schema[name] for name in names})
 
 

@@ -213,3 +213,14 @@ def test_a_function_may_fill_one_array_again_and_again(connected, shape):
 
     got = dl.range(1).map_batches(fill).collect()["v"].to_numpy()
     assert np.array_equal(got, np.concatenate([np.full(shape, each) for each in range(3)]))
+
+
+def test_a_function_may_fill_a_large_array_again(connected):
+    def fill(_):
+        values = np.zeros(5_000_001)
+        for values[:] in range(3):
+            yield pl.DataFrame({"v": values}).with_row_index()
+
+    rows = dl.range(1).map_batches(fill).map_batches(lambda frame: frame.head(1))
+    assert rows.collect()["v"].unique().sort().to_list() == [0, 1, 2]
+    assert dl.range(1).map_batches(fill).collect()["v"].sum() == 3 * 5_000_001

@@ -293,6 +293,8 @@ class _Checker:
             case {"BinaryExpr": {"op": op}} if op in _WRAPPING and '{"Hash":' not in json.dumps(node):
                 if (made := self._of_other_types(node)) is not None:
                     return made
+            case {"Function": {"function": "CumSumHorizontal"}} if self.version.checks_unwidened_functions:
+                self._refuse_unless_floats(node)
             case {"Function": _} if self.cannot_widen(node):
                 is_row_wise = _is_row_wise(node)
                 result = from_deep_tree(with_children(node, (self if is_row_wise else self._unguarded).exact))

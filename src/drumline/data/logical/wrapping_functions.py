@@ -8,7 +8,9 @@ from drumline.data.logical.time_comparisons import NANOSECONDS, unit_of
 from drumline.data.logical.trees import Tree, from_deep_tree, to_tree
 
 # Finds them in an expression's JSON.
-PATTERN = r'"MeanHorizontal"|"TemporalExpr": ?(?:\{"Duration"|"OffsetBy")|"Strptime":[^\]]*"Nanoseconds"'
+PATTERN = (
+    r'"(?:Mean|CumSum)Horizontal"|"TemporalExpr": ?(?:\{"Duration"|"OffsetBy")|"Strptime":[^\]]*"Nanoseconds"'
+)
 
 _MICROSECONDS_IN_NS = 2**63 // 1000
 # The nanoseconds in each argument of `pl.duration`, from weeks down.

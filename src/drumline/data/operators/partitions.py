@@ -20,6 +20,8 @@ def check_keys(keys: Sequence[str], schema: pl.Schema) -> None:
             raise PlanError(
                 f"write_parquet: partition_by names {key!r}, which is not among {schema.names()}."
             )
+        if not key or (key[0], key[-1]) == ("^", "$"):
+            raise PlanError(f"write_parquet: {key!r} cannot be the name of a partition's key. Rename it.")
         if schema[key].is_nested() or schema[key] in (pl.Binary, pl.Duration):
             raise PlanError(
                 f"write_parquet: {key!r} is a {schema[key]}, which cannot name a folder. Cast it."
