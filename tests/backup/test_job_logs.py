@@ -9,7 +9,7 @@ from drumline.backup.places import Folder
 from drumline.control.backup.failures import PATIENCE_S
 from drumline.control.backup.job_logs import HANDOVER_S, MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol.backup_messages import BeginOnce
+from drumline.protocol.backup_messages import BeginOnce, NextBackupOrder
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
 from drumline.protocol.control_messages import CancelJob, DriverEnded, GetRun, OpenRun
 from drumline.protocol.job_log_messages import log_secret
@@ -244,7 +244,10 @@ def test_a_retry_on_old_records_takes_the_calls_that_they_lack_from_the_backup(c
     disk = snapshot(cluster)
     program.call(NoteCall(program.caller, 1, b"an append"))
     listen(cluster)
+    logs = dict(cluster.backup.logs)
     roll_back(cluster, disk, cluster.nodes)
+    cluster.send(NextBackupOrder(cluster.backup.listing())), cluster.wait(5)
+    assert cluster.backup.logs == logs
     cluster.send(DriverEnded(program.caller, None), cluster.nodes["n0"].peer).result()
     assert confirm(cluster)
     cluster.work(), cluster.wait(5), sync(cluster)

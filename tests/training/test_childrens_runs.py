@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.backup.test_late_retries import rebuilt
+
 PROGRAM = """
     import os, subprocess, sys
     import drumline as dl
@@ -33,6 +35,28 @@ def test_a_child_never_starts_from_its_own_result(make_cluster, fails):
     retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check=fails == "before")
     assert c.run(SHOW).stdout == "first monday tuesday\n"
     assert ("dl.once" in retry.output and retry.returncode == 1) == (fails == "after")
+
+
+WARM_START = (
+    """dl.train(fit, workers=1, name="model", init_from=None if sys.argv[1] == "first" else "model")"""
+)
+FORMS = {
+    "on a rebuilt cluster": WARM_START,
+    "loaded by its function": 'dl.train(lambda gang: [sys.argv[1] == "first" or dl.load_checkpoint("model"), '
+    'fit(gang)][1], workers=1, name="model")',
+    "from its own first stage": f'dl.train(fit, workers=1, name="model"), {WARM_START}',
+}
+
+
+@pytest.mark.xfail
+@pytest.mark.parametrize("form", FORMS)
+def test_a_child_is_refused_just_if_it_loads_an_earlier_attempts_run(make_cluster, tmp_path, form):
+    c = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
+    c.cli("submit", program := c.write(PROGRAM.replace(WARM_START, FORMS[form])), "--", "first")
+    assert c.cli("submit", "--key=week", "--env=FAIL=after", program, check=False).returncode == 1
+    c = rebuilt(make_cluster, c, tmp_path / "backup") if "rebuilt" in form else c
+    retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check="first stage" in form)
+    assert ("might start from that result" in retry.output) == ("first stage" not in form)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a child is known only by its arguments")
