@@ -44,11 +44,10 @@ FORMS = {
     "on a rebuilt cluster": WARM_START,
     "loaded by its function": 'dl.train(lambda gang: [sys.argv[1] == "first" or dl.load_checkpoint("model"), '
     'fit(gang)][1], workers=1, name="model")',
-    "from its own first stage": f'dl.train(fit, workers=1, name="model"), {WARM_START}',
+    "from its own first stage": f'dl.train(fit, workers=1, name="model", seed=1), {WARM_START}',
 }
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("form", FORMS)
 def test_a_child_is_refused_just_if_it_loads_an_earlier_attempts_run(make_cluster, tmp_path, form):
     c = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")

@@ -6,7 +6,7 @@ from drumline.control.effects import NotYet
 from drumline.control.generations import GangRun
 from drumline.control.jobs import Jobs
 from drumline.control.schema import RunRecord, number_of
-from drumline.errors import ResumeError
+from drumline.errors import Error, ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
     DATASET_VERSION_VARIABLE,
@@ -62,14 +62,16 @@ def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
     return [gang for gang in named if gang.record.generations and not gang.record.deleted]
 
 
-def check_child(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> None:
-    """Raises `ResumeError` if a child process that runs again might start from its own result."""
-    if not (parent := jobs.all.get(request.parent or "")) or request.resume or not request.has_loaded:
+def check_child(runs: dict[str, GangRun], jobs: Jobs, job: str, new: OpenRun | RunRecord) -> None:
+    """Raises if a child process that runs again might start from its own result."""
+    if not (parent := jobs.all.get(new.parent or "")):
         return
-    for run in (gang.record for gang in trained(runs, request.name)):
-        is_same = (run.parent, run.command, run.state) == (request.parent, request.command, "finished")
-        if is_same and run.parent_attempt < parent.record.attempt:
-            raise ResumeError(
+    named, present = [gang.record for gang in trained(runs, new.name)], (new.parent, parent.record.attempt)
+    earlier = [run for run in named if (run.parent, run.parent_attempt) != present]
+    has_loaded = any(run.id in jobs.all[job].loaded for run in earlier)
+    for run in earlier:
+        if has_loaded and (run.parent, run.command, run.state) == (new.parent, new.command, "finished"):
+            raise Error(  # A load's `ResumeError` would mean that there is no model yet.
                 f"a child process with these arguments finished run {run.id} of {run.name!r} in an earlier "
                 "attempt, and this one might start from that result. Take that child out of the program to "
                 "retry now. In future, start each in dl.once, with arguments of its own"

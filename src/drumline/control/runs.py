@@ -121,6 +121,10 @@ class Runs:
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()
         gang = resuming.find(self.all, request)
+        if gang and (job := self._jobs.job_of(call.peer)):
+            self._jobs.all[job].loaded.add(gang.record.id)
+            for own in (each.record for each in self.of_job(job) if each.record.state == "open"):
+                resuming.check_child(self.all, self._jobs, job, own)
         if gang and gang.record.goes_with_job and self._jobs.job_of(call.peer) != gang.record.job:
             gang.record.goes_with_job = False
             self._outbox.save(gang.record)
@@ -169,7 +173,8 @@ class Runs:
         if request.workers < 1 or request.slots_per_worker < 1:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
         resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
-        resuming.check_child(self.all, self._jobs, request)
+        if not resumed:
+            resuming.check_child(self.all, self._jobs, request.caller.job, request)
         fewest = request.min_workers or request.workers
         if reason := misfit(fewest, self._need_of(request), self._membership.could_return()):
             raise GangRefusedError(reason)

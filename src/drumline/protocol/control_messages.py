@@ -331,7 +331,6 @@ class OpenRun(Request[Run], id=115):
     memory: int = 0  # For each worker.
     is_group: bool = False  # From `reserve`. It holds actors, and ends with the program's attempt.
     command: str = ""  # With `parent`, a keyed digest of the child's script and arguments.
-    has_loaded: bool = False  # The process has loaded a checkpoint by this name.
 
 
 class Placement(Struct, frozen=True):

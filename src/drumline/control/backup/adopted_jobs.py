@@ -32,7 +32,7 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
         if run.job == logged.id:
             state.runs.give_to_job(record, id, run.index)
         else:
-            record.parent = id
+            record.parent, record.parent_attempt, record.command = id, run.parent_attempt, run.command
         record.may_replace = run.may_replace
         if record.state == run.state == "failed":
             record.error, record.cause, record.cancelled = run.error, run.cause, run.cancelled

@@ -31,7 +31,6 @@ T = TypeVar("T")
 
 READ_TIMEOUT_S = 30.0  # Unless a node that may have a copy is away or out of reach.
 RETRY_INTERVAL_S = 0.25
-loaded_names: set[str] = set()  # Those that this process has asked for.
 
 
 @dataclass(frozen=True)
