@@ -18,8 +18,7 @@ def make_libraries_repeat(is_deterministic: bool, began_in: int, is_in_piece: Ca
         if is_deterministic:
             on_import("torch._dynamo", _compile_each_shape)
             on_import("torch._dynamo", lambda dynamo: limit_shapes(dynamo, is_in_piece))
-    # The compiler fails within Drumline's own code, such as a collective call in a compiled step.
-    on_import("torch._dynamo", lambda dynamo: dynamo.trace_rules.add("drumline"))
+    on_import("torch._dynamo", _keep_collectives_uncompiled)
     # TorchScript would rewrite a function after its first calls, and its gradients would round otherwise.
     on_import("torch", lambda torch: torch.jit.set_fusion_strategy([]))
     # If two threads make MKL's first vector call together, one may get other bits.
@@ -34,6 +33,15 @@ def advise_on_library(error: BaseException) -> None:
             "shapes that vary, write torch.compile(model, dynamic=True). Or set "
             "torch.compiler.config.recompile_limit higher in the training function."
         )
+
+
+def _keep_collectives_uncompiled(dynamo: Any) -> None:
+    """The compiler fails within them. It must still trace Drumline's wrappers, as of `os.environ`."""
+    of_members = (
+        f"training.member.{each}" for each in ("driver_link", "handle", "loop", "reporter", "tables")
+    )
+    for name in "torch", "training.collectives", *of_members:
+        dynamo.trace_rules.add(f"drumline.{name}")
 
 
 def _keep_compile_options(dynamo: Any) -> None:
