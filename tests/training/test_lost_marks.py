@@ -75,3 +75,18 @@ def test_a_marker_keeps_an_effect_from_being_repeated(tmp_path):
 def test_a_marker_does_not_skip_work_on_the_loops_variables(tmp_path):
     with contextlib.suppress(dl.GangFailedError):
         assert train(marking(tmp_path / "done", "work", lambda done: done.append(1)), "work", 1).values == [1]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_row_of_progress_may_be_updated_again(tmp_path):
+    def fit(gang):
+        database = sqlite3.connect(tmp_path / "db", isolation_level=None)
+        database.execute("create table if not exists runs (name primary key, step)")
+        if not database.execute("select * from runs").fetchall():
+            database.execute("insert into runs values ('a', 0)")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "progress", 4, at=6)
+                database.execute("update runs set step = ? where name = 'a'", [gang.step])
+
+    assert train(fit, "progress", 1).generations == 2

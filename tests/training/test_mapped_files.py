@@ -159,3 +159,15 @@ def test_results_may_be_read_below_a_resumed_loop(path):
         dl.train(fit, dl.range(80), max_restarts=0, **options)
     path.with_name("resumed").touch()
     assert dl.train(fit, dl.range(80), resume=True, **options).values == [80]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_mapping_may_be_closed_before_the_function_returns(path):
+    def fit(gang):
+        cells = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                cells[batch["id"]] = 1
+        cells._mmap.close()
+
+    assert train(fit, "closed").generations == 1

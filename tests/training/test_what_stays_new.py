@@ -143,3 +143,16 @@ def test_a_large_dict_in_another_order_and_an_unwritten_tensor_do_not():
         return torch.empty(20_000), dict.fromkeys(np.random.default_rng().permutation(2**15).tolist(), 1)
 
     assert restarted(make, "order", len, generations=3) == (2, 2)
+
+
+@pytest.mark.xfail(strict=True)
+def test_the_generation_stays_new_in_a_dict_that_is_tracked_by_another_name():
+    def fit(gang):
+        facts = {"try": gang.generation}
+        gang.track(about=facts)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "about", 4)
+        return facts
+
+    assert train(fit, "about", 1).values == [{"try": 1}]
