@@ -12,6 +12,8 @@
 - A member with such a file tells the program how far it may go before it gets there: twice an epoch, and about once a second.
 - Set-up has wiped a file if it used the mapping, the file changed meanwhile, and saved steps had written it.
 
+The final checkpoint also read a mapping that the function had closed, and crashed. Closed ones are now passed over.
+
 The bytecode stays, only as a proof that an array is never read. It spares the digests, and serves tensors and plain arrays, whose assignments are not diverted.
 
 | Not chosen | Why |

@@ -77,7 +77,6 @@ def test_a_marker_does_not_skip_work_on_the_loops_variables(tmp_path):
         assert train(marking(tmp_path / "done", "work", lambda done: done.append(1)), "work", 1).values == [1]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_row_of_progress_may_be_updated_again(tmp_path):
     def fit(gang):
         database = sqlite3.connect(tmp_path / "db", isolation_level=None)

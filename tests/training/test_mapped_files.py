@@ -161,7 +161,6 @@ def test_results_may_be_read_below_a_resumed_loop(path):
     assert dl.train(fit, dl.range(80), resume=True, **options).values == [80]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_mapping_may_be_closed_before_the_function_returns(path):
     def fit(gang):
         cells = np.load(path, mmap_mode="r+")

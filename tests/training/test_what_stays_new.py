@@ -145,7 +145,6 @@ def test_a_large_dict_in_another_order_and_an_unwritten_tensor_do_not():
     assert restarted(make, "order", len, generations=3) == (2, 2)
 
 
-@pytest.mark.xfail(strict=True)
 def test_the_generation_stays_new_in_a_dict_that_is_tracked_by_another_name():
     def fit(gang):
         facts = {"try": gang.generation}

@@ -17,9 +17,14 @@ def watch_databases(sqlite: Any, on_connect: Callable[[str, FrameType], Callable
         if before_read and len(arguments) < 6:  # A statement that set-up has cached would not be asked about.
             options["cached_statements"] = 0
         connection = connect(database, *arguments, **options)
+        kinds = sqlite.SQLITE_SELECT, sqlite.SQLITE_INSERT, sqlite.SQLITE_UPDATE, sqlite.SQLITE_DELETE
+        kind = 0  # Of the statement. What an update reads does not reach the loop.
 
         def authorise(action: int, table: str, *_: object) -> Any:
-            if before_read and action == sqlite.SQLITE_READ and not table.startswith("sqlite_"):
+            nonlocal kind
+            kind = action if action in kinds else kind
+            is_query = (kind, action) == (sqlite.SQLITE_SELECT, sqlite.SQLITE_READ)
+            if before_read and is_query and not table.startswith("sqlite_"):
                 before_read()
             return sqlite.SQLITE_OK
 

@@ -73,8 +73,12 @@ class MappedFiles:
             self._find_doubted()
 
     def saved(self) -> dict[str, Any]:
-        now = {node: self._contents(node) for node in self._read if node not in self._doubted}
-        for node, seen in self._seen.items():
+        mapped = self._still_mapped(self.files)
+        now = {
+            node: self._contents(node) for node in mapped if node in self._read and node not in self._doubted
+        }
+        for node in mapped:
+            seen = self._seen[node]
             if seen[0] not in self.written and (now.get(node) or self._contents(node)) != seen:
                 self.written.add(seen[0])
         return {"mapped files": sorted(self.written), "mapped contents": list(now.values())}
@@ -98,7 +102,7 @@ class MappedFiles:
             self._tell(*place)
         if place > self._lost_at:
             self._doubted = []
-        for node in self._doubted:
+        for node in self._still_mapped(self._doubted):
             self._reads.watch(self.files[node].pages)
         self._is_watching = True
 
@@ -157,6 +161,12 @@ class MappedFiles:
         return ResumeError(
             f"{why}. If the file is right as it is, resume with changed={changed}. The checkpoint is kept"
         )
+
+    def _still_mapped(self, nodes: Collection[SeenObject]) -> list[SeenObject]:
+        """The function may have closed one, whose addresses then hold other memory or none."""
+        files = mappings.writable_files() if nodes else []
+        inodes = {file.pages.start: file.inode for file in files}
+        return [node for node in nodes if inodes.get(self.files[node].pages.start) == self.files[node].inode]
 
     def _contents(self, node: SeenObject) -> Contents:
         return self._seen[node][0], arrays.digest_of(node.obj)

@@ -289,11 +289,20 @@ class SetUpCheck:
         is_no_edit = not self._is_resumed or self._differs_again(pair.name, self._summary(pair))
         is_no_edit |= is_same_program and self.knows_restart
         is_gone = first.nodes[pair.first].summary.startswith(old_record.HIDDEN) and not self._is_resumed
-        is_filled = any(names.intersection(pair.name.split(".")) for names in self._reads.values())
+        is_filled = self._was_assigned_from_start(pair)
         is_own = self._is_own(pair.path[-1], values, process if is_filled else process._replace(told={}))
         if stays := is_own or is_gone or (is_no_edit and own_values.names_own_file(*values, process)):
             self._stayed_new.add(pair.label)
         return stays
+
+    def _was_assigned_from_start(self, pair: Pair) -> bool:
+        """From `gang.generation` or `gang.step`. What holds it may have several names."""
+        names, holder = pair.name.split("."), pair.above
+        while holder and holder.path:
+            roots = self._now.nodes[0].edges.items()
+            names += [str(name).rpartition(".")[2] for name, at in roots if at == holder.now]
+            holder = holder.above
+        return any(each.intersection(names) for each in self._reads.values())
 
     def _is_own(self, name: object, values: tuple[Any, Any], process: own_values.Process) -> bool:
         first = own_values.Process(*self._first["process"])
