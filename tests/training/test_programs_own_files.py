@@ -10,12 +10,13 @@ from tests.data.engine.test_stopped_programs import run
 from tests.support.seccomp import skip_without_file_guard
 
 WARM = """start = {load}
-[model] = dl.train(lambda gang: start + {rate}, workers=1).values
+[model] = dl.train(lambda gang: [start[0] + {rate}], workers=1).values
 pl.select(v=model[0]).write_csv(HERE / "model"), point("saved")
 """
 LOADS = {
     "python": "int((HERE / 'model').read_text()[2:]) * np.ones(1, int)",
     "native": "pl.scan_csv(HERE / 'model').collect()['v'].to_numpy()",
+    "a list": "pl.scan_csv(HERE / 'model').collect()['v'].to_list()",
 }
 
 

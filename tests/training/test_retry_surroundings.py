@@ -94,3 +94,12 @@ def test_a_retry_notices_a_new_file_though_the_controllers_clock_was_set_back(re
     program = f"answer(*dl.train(lambda gang: os.path.exists('{flag}'), workers=1).values)"
     night(program), cluster.down(), shift_clocks(monkeypatch, tmp_path, 0), cluster.up(), flag.touch()
     assert night(program) == [True]
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_tokenizers_token_is_no_credential(submit):  # noqa: F811
+    program = """lose_machine = lambda: (answer(), os._exit(3))
+dl.range(100).map_batches(lambda rows: rows * int(os.environ["EOS_TOKEN"])).write_parquet(top / "rows")
+answer(*train_and_lose_machine(dl.read_parquet(top / "rows")))
+"""
+    assert [submit(program, options=[f"--env=EOS_TOKEN={each}"]) for each in "12"] == [[], [0, 9900]]

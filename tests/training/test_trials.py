@@ -95,3 +95,10 @@ def fit(gang):
 train_and_lose_machine(dl.range(7), fit), answer(*sorted(os.listdir(out)))
 """
     assert answer_of(cluster, program) == list("0123456")
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_trial_may_begin_the_runs_log_anew(shared_cluster, tmp_path):
+    set_up, ending = "(OUT / 'log').unlink(missing_ok=True)", "print(1, file=open(OUT / 'log', 'a'))"
+    job = run(shared_cluster, tmp_path, night(set_up=set_up, ending=ending), "loss", "scored")
+    assert not job.returncode and (tmp_path / "out/log").read_text() == "1\n", job.output
