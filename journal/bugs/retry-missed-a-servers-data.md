@@ -6,6 +6,6 @@
 
 **Cause.** Connections were not watched.
 
-**Fix.** Work that connected through Python, other than for a tracker, is done again in a retry, as is work that started a child. It costs that work, or a refusal if it was an append, unless it is in `dl.once`. A native client is still missed: the library before libc cannot tell it from gloo, XGBoost or Drumline's own reads.
+**Fix.** Work that connected through Python, other than for a tracker, is done again in a retry, as is work that started a child. It costs that work. At first this held for all work, and an independent check showed that a plain requeue then refused a finished append, and replaced a model that `dl.once` had published. So work is kept, as before, if an append or a record came with it or after it. A native client is still missed: the library before libc cannot tell it from gloo, XGBoost or Drumline's own reads.
 
 **Test.** `test_a_retry_notices_an_edit_on_a_server`.

@@ -19,6 +19,8 @@ from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.own_marks import LeftOutNote
 from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.timeline import Entry
+from drumline.runtime.reruns.uses import Uses
+from drumline.training.reruns.notes import UsesNote
 
 PLACE = Place(("clean",), Step(7, 0, 12, 1, 1), Round("values", "counts", True), "lines")
 NOTES = [
@@ -104,12 +106,18 @@ def test_what_release_0_7_0_added_opens_whole():
 
 
 ORDERED_NOTES = [
-    msgspec.structs.replace(NOTES_OF_0_7[0], sequence=["reader", "b", "a"], new_variables={"batch"}),
+    msgspec.structs.replace(
+        NOTES_OF_0_7[0],
+        sequence=["reader", "b", "a"],
+        new_variables={"batch"},
+        listed=ReadFiles(["/in"], b"mark", "all", 7),
+    ),
     Entry("m", 4, "open", (), places.Place((), (), PLACE.round, 3, "above", exact="exact", has_list=True)),
+    UsesNote(5, Uses(has_connected=True)),
 ]
 
 
 def test_the_order_of_steps_and_the_exact_round_open_whole():
     stored = Path(__file__).with_name("job-notes-0.7-order.bin").read_bytes()
-    found = msgspec.msgpack.decode(stored, type=list[WriteNote | Entry])
+    found = msgspec.msgpack.decode(stored, type=list[WriteNote | Entry | UsesNote])
     assert list(map(msgspec.structs.astuple, found)) == list(map(msgspec.structs.astuple, ORDERED_NOTES))

@@ -96,7 +96,6 @@ def test_a_retry_notices_a_new_file_though_the_controllers_clock_was_set_back(re
     assert night(program) == [True]
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_tokenizers_token_is_no_credential(submit):  # noqa: F811
     program = """lose_machine = lambda: (answer(), os._exit(3))
 dl.range(100).map_batches(lambda rows: rows * int(os.environ["EOS_TOKEN"])).write_parquet(top / "rows")

@@ -11,7 +11,6 @@ from tests.data.engine.test_stopped_programs import run
 from tests.support.seccomp import skip_without_file_guard
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_run_does_not_learn_from_its_forerunners_append(shared_cluster, tmp_path):
     skip_without_file_guard()
     pl.select(v=0).write_parquet(tmp_path / "out/old.parquet", mkdir=True)
@@ -28,7 +27,6 @@ LASTING = {
 }
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("work", LASTING.values(), ids=LASTING)
 def test_a_connection_does_not_undo_what_cannot_be_repeated(shared_cluster, tmp_path, work):
     skip_without_file_guard()
@@ -38,7 +36,6 @@ def test_a_connection_does_not_undo_what_cannot_be_repeated(shared_cluster, tmp_
     assert not job.returncode, job.output
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_folder_that_was_swapped_in_holds_the_runs_result(shared_cluster, tmp_path):
     skip_without_file_guard()
     (tmp_path / "model").mkdir(), (tmp_path / "model/w").write_text("100")
@@ -52,11 +49,17 @@ dl.train(fit, workers=1), point("done")
     assert (tmp_path / "model/w").read_text() == "105"
 
 
-@pytest.mark.xfail(strict=True)
-def test_a_retry_keeps_rows_from_memory_whose_listed_input_is_gone(shared_cluster, tmp_path):
+NATIVE = "pl.scan_parquet(HERE / 'in/*', include_file_paths='at').collect()['at']"
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native listing is not seen")
+
+
+@pytest.mark.parametrize(
+    "listing", ["HERE.glob('in/*')", pytest.param(NATIVE, marks=UNSEEN)], ids=["python", "native"]
+)
+def test_a_retry_keeps_rows_from_memory_whose_listed_input_is_gone(shared_cluster, tmp_path, listing):
     arrive(tmp_path, a=[1])
     program = """is_first("began") or pl.DataFrame({"v": [2]}).write_parquet(HERE / "in/b.parquet")
-write(dl.from_polars(pl.read_parquet(files := sorted(HERE.glob("in/*")))), "out")
+write(dl.from_polars(pl.read_parquet(files := sorted(LISTING))), "out")
 list(map(os.remove, files)), point("taken")
-"""
+""".replace("LISTING", listing)
     assert is_refused(run(shared_cluster, tmp_path, program, "retry", "taken")) and rows_in(tmp_path) == [1]

@@ -97,8 +97,14 @@ train_and_lose_machine(dl.range(7), fit), answer(*sorted(os.listdir(out)))
     assert answer_of(cluster, program) == list("0123456")
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_trial_may_begin_the_runs_log_anew(shared_cluster, tmp_path):
     set_up, ending = "(OUT / 'log').unlink(missing_ok=True)", "print(1, file=open(OUT / 'log', 'a'))"
     job = run(shared_cluster, tmp_path, night(set_up=set_up, ending=ending), "loss", "scored")
     assert not job.returncode and (tmp_path / "out/log").read_text() == "1\n", job.output
+
+
+def test_the_loops_files_outlast_a_set_up_that_always_clears_them(shared_cluster, tmp_path):
+    program = night("os.urandom(8).hex()", CLEAR, below="").replace("if gang.step == 0", "if True")
+    program = program.replace("w += 1", "w += (OUT / str(gang.step)).write_text('1')")
+    job = run(shared_cluster, tmp_path, program, "loss", "scored")
+    assert not job.returncode and len(list(tmp_path.glob("out/*"))) == 5, job.output

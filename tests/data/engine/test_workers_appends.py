@@ -75,3 +75,16 @@ dl.train(fit, dl.range(4), workers=1, name=HERE.name, checkpoint_every=2, determ
 """
     shared_cluster.run(f"{HELPERS}rows(0).write_parquet(TABLE){program}", tmp_path, check=False)
     assert column(tmp_path / "table", "value") == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows might stem from the table")
+def test_a_task_that_has_checked_its_table_may_bring_other_rows(shared_cluster, tmp_path):
+    program = """
+@dl.remote(retry_exceptions=True)
+def fetch():
+    rows(int(is_first("fetched"))).write_parquet(TABLE, overwrite=True)
+    assert pl.read_parquet(TABLE).item() == 0
+
+dl.get(fetch.remote())
+"""
+    assert not shared_cluster.run(HELPERS + program, tmp_path, check=False).returncode

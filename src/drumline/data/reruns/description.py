@@ -46,6 +46,7 @@ class Parts(NamedTuple):
     code: str  # A digest.
     values: dict[str, str]  # A digest of each, by its name. Only messages go by these.
     texts: set[str]  # All strings and paths, which may name files.
+    compound: dict[str, bool]  # For each value that is no single number, whether it is an array or a frame.
 
 
 class _PartsDigester(CallDigester):
@@ -56,6 +57,7 @@ class _PartsDigester(CallDigester):
         self.code: set[str] = set()
         self.values: dict[str, str] = {}
         self.texts: set[str] = set()
+        self.compound: dict[str, bool] = {}
 
     def form(self, value: Any) -> str:
         if isinstance(value, Syntax):
@@ -101,6 +103,8 @@ class _PartsDigester(CallDigester):
                 value, types.FunctionType | types.ModuleType
             ):
                 self.values[name] = self.combine("value", [value])[:12]
+                if not isinstance(value, int | float):
+                    self.compound[name] = hasattr(type(value), "shape")
 
 
 class ValueDigester(CallDigester):
@@ -169,7 +173,7 @@ def digest_of(value: object) -> str:
 
 def parts_of(value: object) -> Parts:
     (digester := _PartsDigester()).digest(value)
-    return Parts(digest_of(digester.code), digester.values, digester.texts)
+    return Parts(digest_of(digester.code), digester.values, digester.texts, digester.compound)
 
 
 def request_form(plan: Plan, paths_of: Callable[[FileSource], object] | None = None) -> Any:

@@ -165,8 +165,11 @@ class Harm:
             )
 
     def _lack_of(self, old: WriteNote, may_be_mended: bool) -> str:
-        if old.rows and not (may_be_mended or self._brings_rows_of(old)):
-            return "memory"
+        if old.rows and not self._brings_rows_of(old):
+            if not may_be_mended:
+                return "memory"
+            if old.listed and old.listed.fate(()) == "gone":
+                return "memory, and a file that the program had listed has gone"
         if old.outside <= self._outside and (old.kind == "plain" or old.read is None):
             return ""
         if old.read is None:

@@ -125,17 +125,6 @@ class Ledger:
     def has_written(self, path: str) -> bool:
         return is_part(path) and tag_in(path) in self._history.notes
 
-    def has_rewritten(self, path: str) -> bool:
-        """Whether the job left that file by a write over its own input, none of it through memory."""
-        if not self.has_written(path):
-            return False
-        notes = self._history.notes
-        own = notes[tag_in(path)][1]
-        others = (notes[tag][1] for tag in self._history.tags[own.folder][:])
-        return own.kind == "rewrite" and not any(
-            e.kind == "plain" and e.rows and e.replaces_rows for e in others
-        )
-
     def own_tags(self, tags: Iterable[str]) -> set[str]:
         return {tag for tag in tags if tag in self._history.notes}
 
@@ -186,7 +175,8 @@ class Ledger:
             _check_receipts_not_lost(note, lost, call.receipts)
         Harm(history, caller, note, call.files, call.overwrite, call.scratch, call.s3).check(now.history)
         foreign = [e for e in call.files if not self.has_written(e.path)]
-        note = replace(note, read=ReadFiles.of(foreign))
+        listed = ReadFiles.beside(note.folder) if note.rows and not caller.step else None
+        note = replace(note, read=ReadFiles.of(foreign), listed=listed)
         if note.kind != "compaction" and not caller.step and not note.completes:
             self._reads.note_read(now.inputs_ahead)
         has_lost_steps = any(each.is_ahead and is_same_run(each.note.place, place) for each in now.history)
@@ -226,7 +216,10 @@ class Ledger:
         def are_functions_same(write: Earlier) -> bool:
             if not write.note.has_functions or not write.note.uses:
                 return not write.note.has_functions or history.is_on_course(write, caller)
-            return not write_inputs.have_changed(self._log, write.note.uses, history.is_needed(write))
+            is_free = call.note.kind != "rewrite" and write_inputs.can_be_repeated(self._log, write.number)
+            return not write_inputs.have_changed(
+                self._log, write.note.uses, history.is_needed(write), is_free
+            )
 
         return Situation(
             history=[each._replace(is_whole=each.note.tag in call.whole) for each in own],

@@ -1,6 +1,7 @@
 """The files that a write read, in a short form that shows later whether they are still there."""
 
 import contextlib
+import functools
 import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
@@ -10,11 +11,17 @@ import xxhash
 from msgspec import Struct
 
 from drumline.data.io.included import is_included
+from drumline.data.io.receipts import is_within
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.storage import File, Storage
+from drumline.data.io.written_names import is_part
 from drumline.errors import InputError
+from drumline.runtime.reruns import fresh, glances
+from drumline.runtime.reruns.files import entries_of
+from drumline.runtime.reruns.uses import is_sent
 
 _MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
+_SAMPLED_FOLDERS, _SAMPLED_FILES = 8, 16
 _NAME_BYTES, _MARK_BYTES = 8, 14
 
 Fate = Literal["there", "changed", "gone"]
@@ -39,6 +46,13 @@ class ReadFiles(Struct, frozen=True, array_like=True):
             folders = [] if top in ("", "/", SCHEME) else [top]
         marks, newest_ns = _marks(files), max((each.modified_ns for each in files), default=0)
         return cls(folders, b"".join(sorted(marks)) * (len(marks) <= _MOST_MARKS), _digest(marks), newest_ns)
+
+    @classmethod
+    def beside(cls, table: str) -> "ReadFiles":
+        """Some files of the other folders that the program has listed. Rows in memory may come from them."""
+        samples = (_sample(each) for each in glances.listed_folders() if not is_within(each, table))
+        found = itertools.chain(*itertools.islice(filter(None, samples), _SAMPLED_FOLDERS))
+        return cls.of([file for file in found if os.path.exists(file.path)])
 
     def fate(self, listed: Sequence[File], s3: Storage | None = None) -> Fate:
         """A file that is not among the `listed`, and cannot be looked for, counts as gone."""
@@ -71,6 +85,18 @@ class ReadFiles(Struct, frozen=True, array_like=True):
                 for path in (os.path.join(folder, name) for name in names):
                     with contextlib.suppress(OSError):
                         yield File(path, (status := os.stat(path)).st_size, status.st_mtime_ns)
+
+
+@functools.cache
+def _sample(folder: str) -> list[File]:
+    """Of those that this attempt found there."""
+    found, names = [], [] if is_sent(folder) else entries_of(folder)
+    for name in {*names[:_SAMPLED_FILES], *names[-_SAMPLED_FILES:]}:
+        with contextlib.suppress(OSError):
+            status = os.stat(path := os.path.join(folder, name))
+            if os.path.isfile(path) and status.st_mtime < fresh.began_at() and not is_part(path):
+                found.append(File(path, status.st_size, status.st_mtime_ns))
+    return found
 
 
 def _marks(files: Iterable[File]) -> set[bytes]:

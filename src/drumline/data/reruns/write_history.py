@@ -74,12 +74,11 @@ class WriteHistory:
         (index, note), other, log = self.notes[tag], self.callers.get(tag), self.log
         theirs, ours = note.place.step, caller.step
         is_ahead = caller.replaces(other) if other else log.is_unclaimed(index)
-        is_of_lost_step = is_replaced = False
+        is_of_lost_step = False
         if theirs and ours and theirs.run == ours.run:  # It goes on from its checkpoint.
             is_of_lost_step = is_ahead and theirs.step + theirs.is_in_batch > caller.saved_step
             is_ahead = is_ahead and theirs.step >= ours.step
         elif theirs and ours and log.successors.get(theirs.run) == ours.run:
-            is_replaced = True
             has_come = other and other.step and other.step.run == ours.run
             first_step = ours.step if has_come else min(ours.step, caller.saved_step)
             is_ahead = (is_ahead or not has_come) and theirs.step >= first_step
@@ -94,7 +93,6 @@ class WriteHistory:
             is_kept_by_once=not other and not recorded_results(log).keys().isdisjoint(note.keys),
             is_of_caller=bool(other) and is_ahead,
             is_passed=bool(other and other.lineage == caller.lineage),
-            is_of_replaced_run=is_replaced,
             is_of_lost_step=is_of_lost_step,
         )
 

@@ -9,9 +9,11 @@ from msgspec import Struct
 from drumline.data.logical.fingerprint import settings_of
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.reruns.description import nodes_of, parts_of
+from drumline.data.reruns.write_rules import WriteNote
 from drumline.runtime.reruns import clock, other_disks, uses
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.reruns.names import names_of
+from drumline.runtime.reruns.once import recorded_after
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.tries import end_after
 
@@ -31,8 +33,14 @@ def watching(log: JobLog, plan: Plan) -> Iterator[bytearray]:
     encoded += msgspec.msgpack.encode(_Used(began, watch.uses()))
 
 
-def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
-    """`is_needed` if an unfinished run came after the write."""
+def can_be_repeated(log: JobLog, index: int) -> bool:
+    """Whether the job has made no append and no record of `once` from that call on."""
+    appends = (call.index for call, note in log.notes(WriteNote) if note.kind == "rewrite")
+    return max(appends, default=-1) < index and not recorded_after(log, index)
+
+
+def have_changed(log: JobLog, encoded: bytes, is_needed: bool, is_free: bool) -> bool:
+    """`is_needed` if an unfinished run came after the write, and `is_free` if it can be repeated."""
     old = msgspec.msgpack.decode(encoded, type=_Used)
     precedes_retry = old.began < last_end()
     if uses.change_in(
@@ -48,5 +56,6 @@ def have_changed(log: JobLog, encoded: bytes, is_needed: bool) -> bool:
         if old.uses.glance_changed_after(ended) or other_disks.changed_after(log.session, old.uses, ended):
             return True
     is_unsure = old.uses.is_partial or old.uses.is_out_of_sight
+    is_unsure |= is_free and precedes_retry and old.uses.may_be_stale()
     # A function may have got a new model from a server.
     return not is_needed and (log.has_begun_run or (is_unsure and precedes_retry))

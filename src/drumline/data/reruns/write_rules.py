@@ -80,6 +80,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     read: ReadFiles | None = None  # Its input that the job has not written.
     sequence: list[str] = []  # The readers and steps that rows from outside its folder pass, in their order.
     new_variables: set[str] = set()  # The program's variables whose new time or id it uses.
+    listed: ReadFiles | None = None  # The files that its rows from memory may come from.
 
     @property
     def request(self) -> tuple[object, ...]:
@@ -97,7 +98,6 @@ class Earlier(NamedTuple):
     is_kept_by_once: bool = False  # It will not be made again.
     is_of_caller: bool = False  # An earlier run of the caller's task made it, in this attempt.
     is_passed: bool = False  # The caller itself has made it, or come to it.
-    is_of_replaced_run: bool = False  # The caller is a gang, and that run is trained again.
     is_of_lost_step: bool = False  # Of the caller's run, which has not come to it again.
 
 
@@ -127,7 +127,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
     # A change to a table has not reached a partition that was written again since.
     overtaken = [e for e in ahead if any(each.note.folder != new.folder for each in _overtakers(e, now))]
     ahead = [each for each in ahead if each not in overtaken]
-    alike = [each for each in ahead if _is_same_call(each, new)]
+    alike = [each for each in ahead if _is_same_call(each.note, new)]
     if new.kind == "compaction":
         is_done = now.is_intact and bool(now.inputs_ahead)
         done = (each for each in alike if is_done and not _overtakers(each, now))
@@ -302,12 +302,9 @@ def _has_got_a_key(old: WriteNote, new: WriteNote) -> bool:
     return old.kind == "rewrite" or _has_same_new_rows(old, new) or bool(old.outside & new.outside)
 
 
-def _is_same_call(earlier: Earlier, new: WriteNote) -> bool:
+def _is_same_call(old: WriteNote, new: WriteNote) -> bool:
     """A rewrite's query may depend on what the table holds, so it is also known by its place."""
-    old, step = earlier.note, earlier.note.place.step
-    if step and new.place.step and earlier.is_of_replaced_run and new.kind == "rewrite":
-        step = replace(step, run=new.place.step.run)
-    if step != new.place.step:
+    if old.place.step != new.place.step:
         return False
     is_here = old.place.lines == new.place.lines if new.place.step else old.place == new.place
     return old.query == new.query or (new.kind == "rewrite" and old.kind != "compaction" and is_here)

@@ -170,10 +170,18 @@ class Files:
         if question.call.startswith("unlink"):
             return self._on_removal(path)
         if question.call.startswith("rename"):
-            return self._on_removal(path) or self.on_open(_take_path(question), os.O_WRONLY)
+            return self._on_removal(path) or self._on_move(path, _take_path(question))
         if question.call == "openat2":
             return self.on_open(path, *struct.unpack("Q", question.read(question.arguments[0], 8)))
         return self.on_open(path, question.arguments[0] if "open" in question.call else os.O_WRONLY)
+
+    def _on_move(self, old: str, new: str) -> int:
+        """A folder's files count as written under their new names."""
+        tree = os.walk(old) if self.path_of(new) and not os.path.islink(old) else ()
+        below = (os.path.join(folder, each) for folder, _, names in tree for each in names)
+        for path in itertools.islice(below, MOST_FILES):
+            self.on_open(os.path.join(new, os.path.relpath(path, old)), os.O_WRONLY)
+        return self.on_open(new, os.O_WRONLY)
 
     def on_ring(self) -> None:
         """Nobody sees which paths an `io_uring` is asked about."""

@@ -82,6 +82,10 @@ def read_files() -> list[str]:
     return sorted(map(files.name_of, filter(os.path.isfile, _read.copy())))
 
 
+def listed_folders() -> list[str]:
+    return sorted(_listed.copy())
+
+
 def has_listed(folder: str) -> bool:
     """Whether the program itself has, by whichever link."""
     return os.path.realpath(folder) in _listed

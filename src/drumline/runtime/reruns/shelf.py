@@ -55,13 +55,17 @@ class Shelf:
                         os.unlink(copy)
 
     @contextlib.contextmanager
-    def restoring(self, names: Iterable[str]) -> Iterator[None]:
-        """Those of the files that are there get their present contents back at the end."""
-        with self.copying(name for name in names if os.path.isfile(files.path_of(name))) as copies:
+    def restoring(self, names: Iterable[str], logs: Iterable[str] = ()) -> Iterator[None]:
+        """Those of the files that are there get their present contents back at the end.
+
+        A log that has only grown stays, since others may have it open.
+        """
+        whole = {name for name in names if os.path.isfile(files.path_of(name))}
+        with self.copying(whole | set(filter(files.is_small, logs))) as copies:
             try:
                 yield
             finally:
-                self.restore(copies)
+                self.restore({e: copy for e, copy in copies.items() if e in whole or not _has_grown(e, copy)})
 
     def restore(self, copies: Mapping[str, str]) -> None:
         for name, copy in copies.items():
@@ -99,6 +103,12 @@ class Shelf:
                 "version. That step was then skipped, so the program may have used the wrong file. It is put "
                 "back. Give each step its own file, or put the later one in a call of dl.once"
             )
+
+
+def _has_grown(name: str, copy: str) -> bool:
+    with contextlib.suppress(OSError), open(files.path_of(name), "rb") as now, open(copy, "rb") as before:
+        return (content := before.read()) == now.read(len(content))
+    return False
 
 
 def _short(text: str) -> str:

@@ -31,6 +31,7 @@ from drumline.runtime.session_calls import answering_session
 ALL_VARIABLES = ""  # As the name of one that was read.
 NO_CALL = -1
 _OF_A_WRITE = re.compile(r"(^|/)(\.drumline-(staging|receipt|slip)|unfinished-write)-")
+_READ_BY_LIBC = re.compile("TZ|LANG|LC_.*")
 _MOST_KEPT_BYTES = 128 << 10
 _MOST_NAME_BYTES = 256 << 10
 _MOST_DIGESTED_BYTES = 8 << 30  # Of a call's inputs. One host reads them, so any more count by their stamps.
@@ -47,7 +48,7 @@ class Uses(Struct, frozen=True):
     variables: set[str] = set()  # Those that were read or named.
     loads: dict[str, str] = {}  # By name, the run that it gave, or "".
     is_partial: bool = False  # It may have read other files too.
-    is_out_of_sight: bool = False  # It used a server or another host's file, or tested too many.
+    is_out_of_sight: bool = False  # It read a file that this host does not share, or tested too many.
     unseen: set[str] = set()  # The files that it wrote, and that this host lacks.
     logs: set[str] = set()  # Those that it appended to, or removed.
     glances: dict[str, str] = {}  # At its end, of what it tested for, listed, or read and then appended to.
@@ -56,6 +57,15 @@ class Uses(Struct, frozen=True):
     lock: str = ""  # A digest of the job's list of libraries.
     builds: dict[str, set[str]] = {}  # By module, the digests of the libraries that workers had imported.
     began_at: float = 0  # That of the first attempt that worked on it.
+    has_connected: bool = False  # To a server, through Python.
+
+    def may_be_stale(self) -> bool:
+        """A server may have new data. A variable that the script does not name may be for native code."""
+        source, changed = (
+            "".join(linecache.getlines(files.script())),
+            changed_variables(self.sent, variable_digests()),
+        )
+        return self.has_connected or not all(name in source or is_credential(name) for name in changed)
 
     def changed_glances(self) -> list[str]:
         own = {*self.outputs, *self.logs}
@@ -81,7 +91,7 @@ class Watch:
         self._created, self._updated = set(earlier.created), set(earlier.updated)
         self._variables = earlier.variables | (variable_digests().keys() & set(texts))
         self._has_run, self._has_child = False, earlier.has_child
-        self._has_connected = False
+        self._has_connected = earlier.has_connected
         self._listed: set[str] = set()
         self._room_bytes, self._is_due = _MOST_DIGESTED_BYTES, False
         self._logs = set(earlier.logs)
@@ -148,7 +158,8 @@ class Watch:
             if os.path.dirname(files.path_of(name)) in self._listed and not name.endswith(".py"):
                 self._read.setdefault(files.listing_of(name), files.digest(files.listing_of(name)))
         elif kind == file_watcher.FOLDER_REMOVED:
-            self._logs |= (below := {each for each in self._written if each.startswith(f"{name}/")})
+            below = {each for each in [*self._written, *self._read] if each.startswith(f"{name}/")}
+            self._logs |= below
             self._written -= below
         elif kind in (file_watcher.APPENDED, file_watcher.REMOVED) or _OF_A_WRITE.search(name):
             self._logs.add(name)
@@ -205,7 +216,6 @@ class Watch:
                 self._is_partial or is_too_long,
                 self._earlier.is_out_of_sight
                 or self._has_child
-                or self._has_connected
                 or bool(has_ended and self._foreign - own)
                 or len(self._glanced) >= MOST_FILES,
                 unseen,
@@ -216,6 +226,7 @@ class Watch:
                 lock_digest(),
                 {name: builds.get(name, set()) | earlier.get(name, set()) for name in earlier | builds},
                 self._earlier.began_at or modules.libraries.began_at,
+                self._has_connected,
             )
 
     def _glances(self, own: set[str], has_ended: bool) -> dict[str, str]:
@@ -239,13 +250,6 @@ class Watch:
                 if (room := room - len(self.contents[name])) >= 0:
                     kept[name] = self.contents[name]
         return kept
-
-
-def _is_for_native_code(variable: str) -> bool:
-    """Nobody sees what that reads. A variable that the script does not name was sent for other code."""
-    is_named = variable in "".join(linecache.getlines(files.script()))
-    is_libcs = variable in ("TZ", "LANG") or variable.startswith("LC_")
-    return is_libcs or not (is_named or is_credential(variable))
 
 
 def _is_a_librarys(name: str) -> bool:
@@ -328,9 +332,9 @@ def change_in(
     if uses.included and uses.included != included_digest():
         return "an included file"
     for name in changed_variables(uses.sent, variable_digests()) if last_end() and uses.included else ():
-        if goes_on and is_credential(name):
+        if goes_on and is_credential(name, is_in_environment=False):
             continue
-        if not uses.variables.isdisjoint((name, ALL_VARIABLES)) or _is_for_native_code(name):
+        if not uses.variables.isdisjoint((name, ALL_VARIABLES)) or _READ_BY_LIBC.fullmatch(name):
             return f"${name}"
     for name, run in uses.loads.items():
         if load(name) != run:

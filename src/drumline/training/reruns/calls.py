@@ -80,6 +80,12 @@ def _is_small(path: str) -> bool:
     return (stamp := stamp_of(path)) is not None and stamp[0] <= MOST_KEPT_BYTES
 
 
+def _is_cut(name: str, copy: str) -> bool:
+    if not files.is_small(name):
+        return not os.path.exists(files.path_of(name))
+    return files.is_small(copy) and Path(copy).read_bytes().startswith(Path(files.path_of(name)).read_bytes())
+
+
 def _text_of(path: str) -> str:
     return Path(path).read_bytes().decode(errors="surrogateescape")
 
@@ -114,7 +120,6 @@ class _Call:
 
     def _take(self, match: Match) -> FinishedRun:
         stored, entry = match.stored, self._matcher.entry_of(match.stored) or self._here
-        was_retried = stored.precedes_retry
         if self._has_written_a_label(match, stored.call.run or ""):
             raise OtherRunError
         if stored.is_open:
@@ -132,7 +137,7 @@ class _Call:
             self._matcher.note_difference(match)
         elif self._has_left_its_files(match, finished.artifact.owner):
             return finished
-        if match.difference or not was_retried:
+        if match.difference:
             self._matcher.check_is_not_built_on(stored)
         self._runs.present.remove(stored)
         with self._names.lock:
@@ -190,7 +195,8 @@ class _Call:
         stored = match.stored
         first = {note.run: note for _, note in self._log.notes(FirstStepsNote)}.get(stored.call.index)
         self._tried_at, stack = clock.now() - files.TICK_S, contextlib.ExitStack()
-        await asyncio.to_thread(stack.enter_context, shelf_of(self._log).restoring(stored.uses.outputs))
+        restoring = shelf_of(self._log).restoring(stored.uses.outputs, stored.uses.logs)
+        await asyncio.to_thread(stack.enter_context, restoring)
         spared = await asyncio.to_thread(sparing, stored, 0, clock.now())
         call = TrainCall(0, watched_as=(index := unlogged_index()), leftovers=spared)
         try:
@@ -274,7 +280,14 @@ class _Call:
             if used.spared and not is_same:
                 shelf_of(log).restore(copies)
                 raise self._refusal_to_delete(match, used.spared)
-            for name in used.uses().updated & kept:
+            # Only the loop would write again what set-up has deleted or emptied.
+            cut = {
+                name
+                for name in copies
+                if name in (*intact, *stored.uses.logs) and _is_cut(name, copies[name])
+            }
+            shelf_of(log).restore({name: copies[name] for name in cut})
+            for name in (used.uses().updated & kept) - cut:
                 path = os.path.realpath(files.path_of(name))
                 is_small = name in small and _is_small(path)
                 if not (is_small and values.renamed(_text_of(copies[name]), pairs) == _text_of(path)):

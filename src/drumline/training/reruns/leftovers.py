@@ -3,7 +3,6 @@
 import os
 import re
 
-from drumline.data.reruns.ledger import ledger_of
 from drumline.runtime.reruns import clock, files
 from drumline.runtime.reruns.file_watcher import ANY_FILE, LATER_FILE, SPARED_FILE, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog
@@ -34,9 +33,6 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
     for name in sorted([*uses.outputs, *uses.unseen], key=lambda name: name not in uses.updated):
         if len(found) == _MOST_LEFTOVERS:
             break
-        if ledger_of(log).has_rewritten(files.path_of(name)):  # The rules of writes decide on such a table.
-            found[files.path_of(name)] = None, None, "", None
-            continue
         stamp, at = stamp_of(path := files.path_of(name)), files.changed_at(name)
         is_own = any(files.has(name, left) for left in {each.uses.outputs.get(name) for each in later})
         can_go = (name in contents or (name in uses.created and has_inputs)) and not _OF_A_TABLE.search(path)
@@ -70,7 +66,7 @@ def leftovers_of(log: JobLog, old: Stored, attempt_began: float) -> dict[str, Le
 
 def removable(run: Stored) -> list[str]:
     """Those of its own files that a trial may remove, since their copies lie elsewhere."""
-    return sorted(filter(files.is_small, run.uses.outputs))[:_MOST_LEFTOVERS]
+    return sorted(filter(files.is_small, {*run.uses.outputs, *run.uses.logs}))[:_MOST_LEFTOVERS]
 
 
 def sparing(run: Stored, since: float, until: float) -> dict[str, Leftover]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.write_inputs import can_be_repeated
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import advice, clock, files, fresh, glances, other_disks, sealing
 from drumline.runtime.reruns.job_log import JobLog, is_main_thread
@@ -22,6 +23,7 @@ from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunne
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
 from drumline.training.reruns.values import Difference, Held, renamed
+from drumline.training.reruns.values import difference as difference_of
 
 KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'
 WITHOUT_THE_RUN = "To go on now, retry with dl.load_checkpoint in place of that call, or use a new key"
@@ -230,11 +232,9 @@ class Matcher:
         ):
             self.reason = f"{change} has changed"
             return False
-        if (
-            has_ended
-            and stored.precedes_retry
-            and (uses.is_partial or uses.is_out_of_sight or not uses.included)
-        ):
+        is_unsure = uses.is_partial or uses.is_out_of_sight or not uses.included
+        is_unsure |= uses.may_be_stale() and can_be_repeated(self._log, stored.call.index)
+        if has_ended and stored.precedes_retry and is_unsure:
             self.reason = "it may have read something that has changed"
             return False
         return True
@@ -307,6 +307,7 @@ class Matcher:
                 until <= at < call.interval.start for name, at in read.items() if not is_sent(name)
             )
             is_edited |= self._log.has_begun_run or not (here and here.place) or here.place.is_edited
+            saved = [] if self._has_same_values(stored) else saved
             if saved or (not is_edited and self._has_other_objects(stored)):
                 cause = f"it has read {saved[0]}, which changed after that" if saved else self.reason
                 raise ResumeError(
@@ -315,6 +316,15 @@ class Matcher:
                     "its own. To go on now, put the earlier file back and retry, or use a new key"
                 )
 
+    def _has_same_values(self, stored: Stored) -> bool:
+        """Apart from an edit of its code or its constants."""
+        call, old = self._call, stored.note
+        if not isinstance(old, CallNote) or (old.rows.request, old.start) != (call.rows.request, call.start):
+            return False
+        changed = set(call.changes_since(old))
+        is_edited = bool(changed) or old.code != call.parts.code
+        return (is_edited and changed <= constants()) or call.difference_from(old) <= Difference.FRESH
+
     def _has_other_objects(self, stored: Stored) -> bool:
         """Whether the call is the same but for an array, a model or the like in its function."""
         is_other = any(e.stored is stored and e.difference is Difference.OTHER for e in self._alike)
@@ -322,7 +332,14 @@ class Matcher:
             return False
         pairs = self._call.pairs_with(stored.note)
         has_other_weights = any(isinstance(old.value, Held) and old != new for old, new in pairs)
-        return has_other_weights or (not pairs and bool(self._call.changes_since(stored.note)))
+        changed = self._call.changes_since(stored.note)
+        if kinds := [
+            self._call.parts.compound[name] for name in changed if name in self._call.parts.compound
+        ]:
+            has_other_weights |= any(kinds)
+            numbers = (pair for pair in pairs if isinstance(pair[0].value, int | float))
+            has_other_weights |= any(difference_of(*pair) is Difference.OTHER for pair in numbers)
+        return has_other_weights or (not pairs and bool(changed))
 
     def check_is_not_built_on(self, old: Stored | None = None) -> None:
         """A later `once` keeps what it made of a finished run, and a second run might delete its files."""
