@@ -81,6 +81,7 @@ def _load(modules: Iterable[str]) -> None:
             import_module(name)
         if not name.startswith(_ENGINES):
             sys.modules[WORKER_MODULE].note_preloaded(sys.modules.keys() - known)
+    sys.modules[WORKER_MODULE].record.note_libraries()
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()

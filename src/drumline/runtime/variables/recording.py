@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
+from itertools import islice
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -74,6 +75,7 @@ class Record:
         self._cell = 0
         self._seen: dict[str, int] = {}  # The id of each module that was looked at.
         self._count = 0  # Of `sys.modules`, when it was last looked through.
+        self._libraries = 0, ""  # How many of its first entries are known to be those, and the last of them.
 
     def run(self, module: ModuleType, source: bytes, execute: Callable[[ModuleType], None]) -> Imported:
         self.forget(name := module.__name__)
@@ -104,12 +106,29 @@ class Record:
                     for callback in self.on_patched:
                         callback(name)
 
+    def note_libraries(self) -> None:
+        """In a warm parent. A worker that looked at each of its modules would copy megabytes of its pages."""
+        if not any(
+            is_own(name, vars(each).get("__file__"))
+            for name, each in sys.modules.copy().items()
+            if type(each) is ModuleType
+        ):
+            self._libraries = len(sys.modules), next(reversed(sys.modules))
+
+    def _after_libraries(self) -> dict[str, ModuleType]:
+        """All modules, if one of the libraries' has been removed."""
+        count, last = self._libraries
+        with contextlib.suppress(RuntimeError, ValueError):  # Another thread imports, or there are fewer.
+            *newer, (name, _) = islice(reversed(sys.modules.items()), len(sys.modules) - count + 1)
+            if name == last:
+                return dict(reversed(newer))
+        return sys.modules.copy()
+
     def _add_unwatched(self) -> None:
         """Those that were imported before Drumline was, or by another loader than Python's."""
-        loaded = sys.modules.copy()
-        self._count = len(loaded)
+        self._count, loaded = len(sys.modules), self._after_libraries()
         for name in [
-            name for name, each in self.modules.copy().items() if loaded.get(name) is not each.module
+            name for name, each in self.modules.copy().items() if sys.modules.get(name) is not each.module
         ]:
             self.forget(name)
         for name, module in [each for each in loaded.items() if self._seen.get(each[0]) != id(each[1])]:
@@ -123,7 +142,7 @@ class Record:
             if is_users:
                 self.importing.discard(name)
                 self._add(name, module)
-        self.importing.intersection_update(sys.modules)
+        self.importing -= {name for name in self.importing.copy() if name not in sys.modules}
 
     def _add(self, name: str, module: ModuleType) -> None:
         with contextlib.suppress(OSError), open(module.__file__ or "", "rb") as file:

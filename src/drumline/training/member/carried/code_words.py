@@ -11,16 +11,27 @@ from drumline.runtime.code_names import nested_code
 def is_a_name(key: object) -> bool:
     if not isinstance(key, str | bytes):
         return True
-    return (key.isdigit() and len(key) < 4) or key in _words()  # PyTorch numbers its layers with texts.
+    # PyTorch numbers its layers with texts.
+    return (key.isdigit() and len(key) < 4) or key in _own_words() or key in _all_words()
 
 
 @functools.cache
-def _words() -> set[object]:
-    words: set[object] = set()
-    # The collector does not list the libraries that were imported before this process was forked.
+def _own_words() -> set[object]:
+    """The collector does not list the libraries that were imported before this process was forked."""
+    return _words_of(gc.get_objects())
+
+
+@functools.cache
+def _all_words() -> set[object]:
+    """A look at those copies over 10 MB of the parent's pages."""
     named = [each for one in list(sys.modules.values()) if type(one) is ModuleType for each in _in(one)]
     named += [each for cls in named if issubclass(type(cls), type) for each in _in(cls)]
-    for outer in {each.__code__ for each in (*gc.get_objects(), *named) if type(each) is FunctionType}:
+    return _words_of([*gc.get_objects(), *named])
+
+
+def _words_of(objects: list[object]) -> set[object]:
+    words: set[object] = set()
+    for outer in {each.__code__ for each in objects if type(each) is FunctionType}:
         for code in nested_code(outer):
             words.update(code.co_names, code.co_varnames)
             for each in code.co_consts:

@@ -29,6 +29,7 @@ from drumline.training.repeats import LIBRARY_PREFIX
 # Mappings and objects get a digest for each entry, down to this depth. A clock reading in one entry then
 # does not excuse a difference in another.
 NAMED_DEPTH = 3
+GENERATORS = "the random generators"
 
 
 class WholeState:
@@ -44,7 +45,7 @@ class WholeState:
         tracker, self._obstacle = self._tracker, None
         try:
             roots = tracker.states() | _outside_bars(tracker.carrier.live_variables())
-            roots["the random generators"] = generator_states()
+            roots[GENERATORS] = generator_states()
             # Their `state_dict` is among the roots, and the rest of them may be each process's own.
             passed_over = {id(obj) for obj in tracker.objects.values() if has_state_dict(obj)}
             digests = self._of_objects(roots, passed_over) | self._of_libraries()
@@ -99,7 +100,7 @@ class WholeState:
             if is_named and is_small and kind in ("mapping", "attributes"):
                 with_named_entries.add(path)
                 for at, step in enumerate(edges):  # Notices show these names, and a key may be a secret.
-                    is_shown = kind == "attributes" or is_a_name(step)
+                    is_shown = kind == "attributes" or path[0] == GENERATORS or is_a_name(step)
                     names[*path, step] = f"{name}.{step if is_shown else f'<key {at}>'}"
             elif id(obj) in passed_over:
                 continue

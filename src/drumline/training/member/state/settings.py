@@ -100,10 +100,11 @@ class Settings:
 def _library_generators() -> Iterator[tuple[str, str]]:
     saved_anyway = set(map(id, global_generators().values()))
     for home, module in list(sys.modules.items()):
+        if (package := home.partition(".")[0]) == "drumline" or package in sys.stdlib_module_names:
+            continue
         held = vars(module) if type(module) is type(sys) else {}
         if _GENERATORS.isdisjoint(map(type, list(held.values()))) or is_users(home):
             continue
-        if home.partition(".")[0] not in ("drumline", *sys.stdlib_module_names):
-            for name, value in list(held.items()):
-                if type(value) in _GENERATORS and id(value) not in saved_anyway:
-                    yield home, name
+        for name, value in list(held.items()):
+            if type(value) in _GENERATORS and id(value) not in saved_anyway:
+                yield home, name
