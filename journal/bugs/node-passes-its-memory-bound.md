@@ -1,6 +1,6 @@
 # A node can pass its memory bound
 
-**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are four causes, and one is mended. Figures are in MiB, from single runs that sampled each process.
+**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are five causes, and two are mended. Figures are in MiB, from single runs that sampled each process.
 
 ## A lent slot holds two workers: mended
 
@@ -9,6 +9,20 @@ A node of two slots and a store of 16 MB may hold 316. While rows were made agai
 Executors now count the node's workers, and keep 50 less between them for each that is beyond its slots. On that node they peak at 39 to 54. Where the store has no room to lend, they fault more pages in while a gang waits. Members with preloaded libraries have another parent, and are not counted.
 
 **Test.** `tests/faults/test_seed_91000.py`. It failed only now and then before.
+
+## Workers copied their parent's pages: mended
+
+CI's sick seed 1 then reached 341 beside the store, when a move had put a second relay on a node with two executors. A trace of each worker's private pages showed three walks over every loaded module. Each touches reference counts, and so copies the page.
+
+| Walk | Cost | Now |
+|---|---|---|
+| The search for the user's modules | 9 for each worker | It passes over those that the parent had loaded |
+| The search for libraries' generators | 13 for each rank | It passes over Python's and Drumline's modules before it reads them |
+| The words that a notice may show | About 10 for each rank, in a move | The program's own code is asked first |
+
+A node with two ranks and a relay fell from 207 to 189. Nothing enforces the bound, so a gang with more to hold can still pass it while its slots are lent.
+
+**Test.** `tests/node/test_shared_pages.py`, and the checker of every random fault run.
 
 ## Ranks that share slots: open
 
