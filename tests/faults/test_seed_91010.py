@@ -7,6 +7,7 @@ from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 
 
+@pytest.mark.timeout(1500)  # Twice 20 epochs take over 6 minutes on a loaded host.
 def test_a_crowded_gang_breaks_no_promise_but_that_of_its_nodes_memory(small_logs, tmp_path):
     if not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
