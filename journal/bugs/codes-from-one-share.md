@@ -6,7 +6,7 @@
 
 **Cause.** The program gives the trainer different numbers for one value, and the trainer looked only at the numbers.
 
-**Fix.** `gang.share` keeps 1,000 of its rows, and the trainer takes the same rows of the matrix. A feature, label or first gradient is refused if it follows a column without exception on each of two ranks, and has at least 40 exceptions on both together. To follow is to be equal for equal values, or to rise or fall with them. That covers codes, scales, filled means and target encoding, whatever made them. In shuffled rows, a sound feature does so by a chance of about 2^-40. In unshuffled rows it would have to begin anew just where the ranks' shares do, and making it before `dl.train` then gets past the refusal.
+**Fix.** `gang.share` keeps 1,000 of its rows, and the trainer takes the same rows of the matrix. A feature, label or first gradient is refused if it follows a column without exception on each of two ranks, and has at least 40 exceptions on both together. To follow is to be equal for equal values, or to rise or fall with them. That covers codes, scales, filled means and target encoding, whatever made them. In shuffled rows, a sound feature does so by a chance of about 2^-40. An independent check (a model) showed that sound programs were refused on unshuffled rows, with a file for each shop. There, only a text's codes are compared, if both ranks use the same three or more.
 
 Refusing shares that hold text was rejected, since a fixed list of categories is sound. Watching for `factorize` would miss `np.unique`, a dict and every scaler.
 

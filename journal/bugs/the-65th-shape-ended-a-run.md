@@ -8,6 +8,6 @@
 
 **Fix.** Checkpoints hold the first 64 shapes of each function's arguments. Those get kernels and all others run uncompiled, in any process, with a warning that advises `dynamic=True`. No limit at all would have compiled for seconds in every step.
 
-Numbers among the arguments, and shapes that arise within the function, are not seen there. They still end the run with that advice, now at 256 kernels.
+Numbers among the arguments, and shapes that arise within the function, are not seen there, and `fullgraph=True` forbids running uncompiled. They still end the run with that advice, now at 256 kernels.
 
 **Test.** `tests/training/test_torch_compile.py`.

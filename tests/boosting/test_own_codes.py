@@ -118,3 +118,31 @@ def test_a_resume_must_name_other_features_or_labels(kind):
 
 def test_a_numpy_matrix_is_compared_like_an_array():
     train("lightgbm", lambda rows: np.matrix(np.c_[rows["km"], rows["hour"]]))
+
+
+def test_unshuffled_shares_may_differ_in_how_their_columns_relate():
+    train("lightgbm", lambda rows: (rows["km"] * (1 + rows["id"].min()))[:, None], shuffle=False)
+
+
+@pytest.mark.parametrize("kind", [np.asarray, pd.Categorical])
+def test_a_frames_flags_and_categories_count_among_its_features(kind):
+    from drumline.boosting.lightgbm_rows import sums_of
+
+    sums = [sums_of(lgb.Dataset(pd.DataFrame({"a": kind([each, False, True])}))) for each in (False, True)]
+    assert sums[0]["features"] != sums[1]["features"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only each feature's last bin counts")
+def test_a_resume_notices_any_edit_of_a_quantile_matrix():
+    def run(rounds, remainder):
+        def fit(gang):
+            ids = gang.share()["id"]
+            dl.xgboost.train(
+                gang, {}, xgb.QuantileDMatrix(1.0 * (ids[:, None] % 2 == remainder), ids), rounds
+            )
+
+        dl.train(fit, dl.range(100), workers=1, name="flag", resume=rounds > 1)
+
+    run(1, 0)
+    with pytest.raises(dl.ResumeError):
+        run(2, 1)

@@ -120,6 +120,28 @@ def test_awkward_accumulations(case):
         assert gaps and all(each < 1e-5 for each in gaps)
 
 
+def test_several_results_of_grad_are_added_at_once():
+    def fit(gang):
+        import torch
+
+        from drumline.torch import average_gradients
+
+        model, wanted = torch.nn.ParameterList([torch.zeros(8)]), 0
+        model[0].grad = torch.zeros(8)
+        for epoch in gang.epochs(2):
+            for batch in epoch.batches(4):
+                angles = torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(8)
+                tasks = angles.sin(), angles.cos()
+                model[0].grad += sum(
+                    torch.autograd.grad((each @ model[0]).mean(), model[0])[0] for each in tasks
+                )
+                wanted += torch.cat(gang.all_gather(sum(tasks))).mean(0)
+        average_gradients(gang, model)
+        return (model[0].grad - wanted).abs().max().item()
+
+    assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-5
+
+
 def test_lightning_accumulates_past_an_empty_batch():
     pytest.importorskip("lightning")
 

@@ -133,3 +133,13 @@ def test_compiled_code_averages_gradients(way):
 
     result = dl.train(fit, dl.range(13), workers=2, checkpoint_every=2, name=f"whole-{way}")
     assert (result.generations, result.values) == (2, pytest.approx([1, 1]))
+
+
+def test_a_whole_graph_gets_kernels_past_64_shapes():
+    def fit(gang):
+        import torch
+
+        compiled = torch.compile(lambda x: x.sum(), fullgraph=True, backend="eager")
+        return sum(compiled(torch.ones(length)).item() for length in range(70))
+
+    assert dl.train(fit, workers=1).values == [sum(range(70))]

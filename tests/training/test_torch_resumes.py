@@ -54,3 +54,17 @@ def test_an_edit_of_autocast_around_the_loop_must_be_named():
         train("cast", 2, casts=True)
     assert train("cast", 2, changed=["autocast"], casts=True) == 4
     assert train("cast", 3, casts=True) == 6
+
+
+def test_the_first_form_of_fsdp_is_refused_by_name():
+    def fit(gang):
+        import torch
+        from torch.distributed.fsdp import FullyShardedDataParallel
+
+        from drumline.torch import init_process_group
+
+        init_process_group(gang)
+        FullyShardedDataParallel(torch.nn.Linear(4, 4), device_id=torch.device("cpu"))
+
+    with pytest.raises(dl.TaskError, match="FSDP does not work on a gang"):
+        dl.train(fit, workers=1)

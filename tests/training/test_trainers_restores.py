@@ -136,6 +136,20 @@ def test_lightnings_warm_start_does_not_replace_tonights_constants():
         train(lambda gang: fit(gang, 3), init_from="means")
 
 
+def test_a_buffer_that_a_warm_start_filled_is_no_constant_of_that_run():
+    def fit(gang, learns):
+        import torch
+
+        module = line(at_step=lambda module: 0 * module.learnt.add_(learns).sum())
+        module.register_buffer("learnt", torch.tensor([1.0, 2.0]))
+        trainer(gang, 1).fit(module)
+        return module.learnt.tolist()
+
+    first = train(lambda gang: fit(gang, 1), name="learnt").values
+    for _ in range(2):
+        assert train(lambda gang: fit(gang, 0), name="learnt", init_from="learnt").values == first
+
+
 def test_lightnings_warm_start_fills_one_module():
     def fit(gang, says_which):
         champion, module = line(), line()

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from typing import Any
+from zlib import crc32
 
 import lightgbm as lgb
 import narwhals as nw
@@ -103,7 +104,7 @@ def _rows_at(rows: lgb.Dataset, table: Any, own: np.ndarray) -> tuple[Any, Any, 
 
 
 def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
-    """Of a Dataset that is not yet constructed. Categories are left out, since their codes may change."""
+    """Of a Dataset that is not yet constructed."""
     table, features = rows.data, np.zeros(0, np.uint64)
     if isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
         features = column_sums(table)
@@ -113,10 +114,18 @@ def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
             if isinstance(table, pd_DataFrame)
             else nw.from_native(table).iter_columns()
         )
-        features = np.hstack(
-            [column_sums(each.to_numpy() if each.dtype.is_numeric() else ()) for each in columns]
-        )
+        features = np.hstack([column_sums(_numbers_of(each)) for each in columns])
     return {"features": features, "labels": column_sums(rows.label), "weights": column_sums(rows.weight)}
+
+
+def _numbers_of(column: Any) -> Any:
+    """A category goes by its name, since its code may depend on the rank."""
+    if isinstance(getattr(native := column.to_native(), "dtype", None), pd_CategoricalDtype):
+        names = [crc32(repr(each).encode()) for each in native.cat.categories.tolist()]
+        return np.array([*names, 0])[native.cat.codes]
+    return (
+        column.cast(nw.Float32).to_numpy() if column.dtype.is_numeric() or column.dtype == nw.Boolean else ()
+    )
 
 
 def check_labels(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any]) -> None:

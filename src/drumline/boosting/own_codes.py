@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import scipy.sparse  # type: ignore[import-untyped]
 
+from drumline.boosting.ranks import is_shuffled
 from drumline.errors import PlanError
 from drumline.training.api import Gang
 
@@ -53,7 +54,13 @@ def _check(gang: Gang, count: int, pick: Picker, advice: str) -> None:
     sources = dict(_columns({f"the column {name!r}": each[:kept] for name, each in sample.items()}))
     made = dict(_columns(pick(indices[:kept]))) if kept else {}
     first_sources, first_made = gang.broadcast((sources, made) if gang.rank == 0 else ({}, {}))
-    found = _parted(_both(first_sources, sources), _both(first_made, made)) if gang.rank else None
+    made = _both(first_made, made)
+    if not is_shuffled(gang):  # Its shares may differ in any way, so only swapped codes of a text show.
+        sources = {name: each for name, each in sources.items() if each.dtype == object}
+        made = {
+            name: each for name, each in made.items() if 2 < len({*each[::2]} & {*each[1::2]}) > each.max()
+        }
+    found = _parted(_both(first_sources, sources), made) if gang.rank else None
     for rank, names in enumerate(gang.all_gather(found)):
         if names:
             raise PlanError(

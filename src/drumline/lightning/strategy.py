@@ -30,7 +30,8 @@ class _Strategy(DDPStrategy):
         ):
             raise ValueError(
                 "init_from has filled the module that was scored first, and this is another. Call "
-                "gang.track(model=...) on the one that it should fill, before you score any"
+                "gang.track(model=...) on the one that it should fill, before you score any. It fills no "
+                "other, so score that one for the earlier run's results"
             )
         self._gang._steps.guarded(tracker.fill_ahead, "model", module)
 

@@ -19,6 +19,7 @@ from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 from drumline.torch.graphs import Graph, timeline
 from drumline.training.member.loop.gradient_weights import DEBT, GradientWeights, Scales, Weight
 
+MOST_RESULTS = 8  # Of `autograd.grad`, that are kept for one parameter until the loop adds them.
 _hooked: set[int] = set()  # A pass may run within another.
 _failed: list[float | None] = []  # `Scales.carried` of the running passes whose debts are unknown.
 _debts: WeakValueDictionary[int, "Debt"] = (
@@ -33,8 +34,8 @@ class Debt(SimpleNamespace):
     norm: float  # Of the gradient, after its last pass.
     left: Tensor | None = None  # A copy of it then, if it was dense.
     carried: float | None  # As in `Scales`.
-    # Since `autograd.grad` returned: the gradient before, its result, and that batch's factor.
-    handed_out: tuple[Tensor, Tensor, float] | None = None
+    # Since `autograd.grad` returned: the gradient before, its results, and that batch's factor.
+    handed_out: tuple[Any, ...] | None = None
 
     def __new__(cls, **_: Any) -> "Debt":
         debt = super().__new__(cls)
@@ -124,7 +125,16 @@ def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable
     if not (pairs and weights.begin_backward() and (timeline.begin_backward(weights) or _debts)):
         return
     for parameter, result in pairs:
-        if _follow(parameter) or timeline.factor != 1:
+        debt = vars(parameter).get(DEBT)
+        *earlier, factor = getattr(debt, "handed_out", None) or [None]
+        if (
+            debt
+            and factor == timeline.factor
+            and len(earlier) <= MOST_RESULTS
+            and debt.norm == _norm(parameter.grad)
+        ):
+            debt.handed_out = *earlier, result.detach().clone(), factor
+        elif _follow(parameter) or timeline.factor != 1:
             _owe(parameter, zeros := torch.zeros_like(parameter), None)
             debt = _note(vars(parameter)[DEBT], parameter.grad)
             debt.handed_out = (
@@ -202,12 +212,15 @@ def _after_adding_by_hand(debt: Debt, gradient: Tensor | None) -> Debt:
     columns = torch.stack([each.detach().flatten().double() for each in (*parts, gradient)])
     if not (products := columns @ columns.T).isfinite().all():
         return debt
-    old, new = (torch.linalg.pinv(products[:2, :2], rtol=1e-10) @ products[:2, 2]).tolist()
-    if products[0, 1] ** 2 > (1 - 1e-8) * products[0, 0] * products[1, 1]:  # As for a single number.
-        old, new = 1, ((products[1, 2] - products[0, 1]) / products[1, 1]).item()
-    if (columns[2] - old * columns[0] - new * columns[1]).norm() > 0.01 * columns[2].norm():
+    shares = torch.linalg.pinv(products[:-1, :-1], rtol=1e-10) @ products[:-1, -1]
+    rest = products[1:-1, 1:-1]
+    if torch.linalg.matrix_rank(products[:-1, :-1], rtol=1e-10) == torch.linalg.matrix_rank(rest, rtol=1e-10):
+        shares[0] = 1  # The results could make up the earlier gradient too, as for a single number.
+        shares[1:] = torch.linalg.pinv(rest, rtol=1e-10) @ (products[1:-1, -1] - products[1:-1, 0])
+    if (columns[-1] - shares @ columns[:-1]).norm() > 0.01 * columns[-1].norm():
         return debt
-    amount = debt.amount * old + parts[1] * (new * (factor - 1))
+    old, added = shares[0].item(), (shares[1:] @ columns[1:-1]).view(gradient.shape).to(gradient.dtype)
+    amount = debt.amount * old + added * (factor - 1)
     return Debt(amount=amount, norm=_norm(gradient) / (old if old > 0 else 1), carried=debt.carried)
 
 

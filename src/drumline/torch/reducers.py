@@ -30,6 +30,10 @@ def watch_new_wrappers(gang: Gang) -> None:
 
 
 def _on_submodule(gang: Gang, parent: torch.nn.Module, name: str, module: torch.nn.Module) -> None:
+    if type(parent).__name__ == "FullyShardedDataParallel":
+        raise NotImplementedError(
+            "FSDP does not work on a gang. Use DistributedDataParallel, and gang.table for large embeddings"
+        )
     if isinstance(parent, DistributedDataParallel) and name == "module":
         # As an attribute, it is carried across a restart.
         vars(parent)["_used_unsynced"] = set()

@@ -29,6 +29,8 @@ def limit_shapes(dynamo: Any, is_in_piece: Callable[[], bool]) -> None:
 
 
 def _is_chosen(call: dict[str, Any]) -> bool:
+    if getattr(call.get("self"), "fullgraph", False):  # PyTorch refuses to run that uncompiled.
+        return True
     torch, function = sys.modules["torch"], call["fn"]
     name = getattr(getattr(function, "__self__", function), "__qualname__", None)
     name = name or type(getattr(function, "__self__", function)).__qualname__

@@ -52,6 +52,7 @@ class Tracker:
         initial: InitialState | None = None,
     ) -> None:
         self.objects: dict[str, Any] = {}
+        self._unfilled: dict[str, warm_start.Digests] = {}  # The figures before `fill_ahead`.
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
@@ -163,6 +164,8 @@ class Tracker:
             for name, state in warm_start.initial_states(new, self.objects, initial).items():
                 self._check_constants(name, state, initial)
                 _load(name, objects[name], state, kept.get((name, "track"), {}))
+            for name in self._unfilled.keys() & objects.keys():
+                self._figures[name] |= self._unfilled.pop(name)
             if self.began_in >= 4:
                 self._rates.settle(self.objects.values())
         for name, obj in objects.items():
@@ -193,6 +196,7 @@ class Tracker:
         saved = warm_start.initial_states([name], self.objects | {name: module}, self.initial)[name]
         self._note_constants(name, module)
         self._check_constants(name, saved, self.initial)
+        self._unfilled[name] = self._figures[name] | self._unfilled.get(name, {})
         shapes = {key: warm_start.shape_of(each) for key, each in module.state_dict().items()}
         misfits = [key for key, each in saved.items() if shapes.get(key, False) != warm_start.shape_of(each)]
         for key in misfits:
