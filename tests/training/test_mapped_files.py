@@ -170,3 +170,34 @@ def test_a_mapping_may_be_closed_before_the_function_returns(path):
         cells._mmap.close()
 
     assert train(fit, "closed").generations == 1
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("harm", ["above the batch loop", "the loop reads"])
+def test_assignments_hide_neither_a_wipe_nor_a_read_through_another_open(path, harm):
+    def fit(gang):
+        cells = np.load(path, mmap_mode="r+")
+        for epoch in gang.epochs(1):
+            if "above" in harm:
+                cells[:] = 0
+            for batch in epoch.batches(10):
+                crash_once_saved(gang, harm, 4, at=6)
+                value = 1 if "above" in harm else np.load(path)[batch["id"]] + 1
+                cells[batch["id"]] = value
+
+    with pytest.raises(dl.ResumeError, match=harm):
+        train(fit, harm)
+
+
+@pytest.mark.xfail(strict=True)
+def test_a_run_of_0_6_0_may_read_its_unchanged_input(path):
+    def fit(gang):
+        cells, total = np.load(path, mmap_mode="r+"), 0
+        gang._tracker.mapped.saved = dict  # That release kept nothing of such files.
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "old", 4, at=6)
+                total += 1 + cells[0]
+        return total
+
+    assert train(fit, "old").values == [8]

@@ -155,3 +155,16 @@ def test_the_generation_stays_new_in_a_dict_that_is_tracked_by_another_name():
         return facts
 
     assert train(fit, "about", 1).values == [{"try": 1}]
+
+
+@pytest.mark.xfail(strict=True)
+def test_so_does_a_name_that_a_call_kept_and_a_large_array_that_the_loop_cannot_read():
+    def fit(gang):
+        generation, names, noise = gang.generation, [], np.random.default_rng().random(2**14)
+        names.append(f"log-{generation}")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "called", 4)
+        return names, len(noise)
+
+    assert train(fit, "called", 1).values == [(["log-1"], 2**14)]
