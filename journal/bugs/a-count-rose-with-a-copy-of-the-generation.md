@@ -6,6 +6,8 @@
 
 **Cause.** Once set-up had assigned from the generation, any value that went from 0 to 1 with it was taken for it.
 
-**Fix.** The value must also lie under a name that was assigned from the generation, directly or through other names. `set_up/holders.py` follows that through the reading function and its callers. Whatever it cannot follow gets its first value back, which is the contract's rule. So does a generation that was only passed to a call such as `log.begin(generation)`.
+**Fix.** The value must also lie under a name that was assigned from the generation, directly or through other names. `set_up/holders.py` follows that through the reading function and its callers. Whatever it cannot follow gets its first value back, which is the contract's rule.
+
+**Still open.** A copy that is passed to a call such as `log.begin(generation)` may end up anywhere, so then any value that matches stays new. At first none did, and an independent check (a model) saw generation 1 overwrite generation 0's log.
 
 **Test.** `test_only_what_was_made_from_a_copy_of_the_generation_stays_new` in `tests/training/test_what_stays_new.py`.

@@ -14,6 +14,8 @@
 
 The final checkpoint also read a mapping that the function had closed, and crashed. Closed ones are now passed over.
 
+An independent check (a model) of this fix found three faults in it. `losses[:] = 0` above the batch loop wiped saved steps, so the file is now compared after that code. A second `np.load` passed the mapping by, so an open counts as a read. An input of a run of 0.6.0 had no digest and was refused, so its time of change decides.
+
 The bytecode stays, only as a proof that an array is never read. It spares the digests, and serves tensors and plain arrays, whose assignments are not diverted.
 
 | Not chosen | Why |

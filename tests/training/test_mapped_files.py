@@ -172,7 +172,6 @@ def test_a_mapping_may_be_closed_before_the_function_returns(path):
     assert train(fit, "closed").generations == 1
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("harm", ["above the batch loop", "the loop reads"])
 def test_assignments_hide_neither_a_wipe_nor_a_read_through_another_open(path, harm):
     def fit(gang):
@@ -189,7 +188,6 @@ def test_assignments_hide_neither_a_wipe_nor_a_read_through_another_open(path, h
         train(fit, harm)
 
 
-@pytest.mark.xfail(strict=True)
 def test_a_run_of_0_6_0_may_read_its_unchanged_input(path):
     def fit(gang):
         cells, total = np.load(path, mmap_mode="r+"), 0

@@ -110,3 +110,17 @@ def test_a_warm_start_from_0_6_0_keeps_an_integer_constant():
     train(lambda gang: fit(gang, 7), "old", 1)
     with OR_STOPPED:
         assert train(lambda gang: fit(gang, 30), None, 1, init_from="old") == [30]
+
+
+@known("a call may have kept the generation anywhere")
+def test_a_text_that_rose_with_a_generation_that_was_passed_on_comes_back(tmp_path):
+    def fit(gang):
+        generation = gang.generation
+        [].append(generation)
+        (tmp_path / (version := f"v{len(list(tmp_path.iterdir()))}")).touch()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "version", 4)
+        return version
+
+    assert train(fit, "version", 1) == ["v0"]

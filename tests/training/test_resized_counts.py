@@ -52,7 +52,6 @@ def test_a_count_of_all_ranks_rows_needs_no_naming(before):
     assert resized(f"shared {before}", add, before, 3, 9).values[0][0] == 3 * 126
 
 
-@pytest.mark.xfail(strict=True)
 def test_nor_does_it_if_the_size_grows_by_the_number_of_epochs():
     def add(gang, ids):
         return gang.all_reduce(np.array([len(ids)])).item()

@@ -46,6 +46,8 @@ class MappedFiles:
         self._doubted: list[SeenObject] = []  # Of these, the ones that may hold what lost steps wrote.
         self._at_checkpoint: Collection[Contents] = ()
         self._written_in_set_up: set[str] = set()
+        self._unsound: list[SeenObject] = []  # The doubted, and those that have no digest.
+        self._old_saved_ns = 0  # When the checkpoint was taken, if that was by a release with no digests.
         self._is_watching = False
         self._lost_at: Place = ()  # No lost process came further.
         self._told: Place = ()  # The program knows that this one may come so far.
@@ -55,11 +57,13 @@ class MappedFiles:
         """Call before the training function runs."""
         self._launch, self._reads = launch, MappedReads()
         self._began_ns = now_ns() if launch.resumption else 0
+        self._is_mid_epoch = bool(launch.resumption and launch.resumption.position.batch)
 
     def restore(self, saved: Mapping[str, Any]) -> None:
         """Call when set-up ends, before Drumline has looked at what it made."""
         self.written.update(saved.get("mapped files", ()))
         self._at_checkpoint = saved.get("mapped contents", ())
+        self._old_saved_ns = 0 if "mapped files" in saved else saved.get("files at", 0)
         for file in mappings.writable_files() if self.written else ():
             if name_of(file) in self.written and _changed_ns(file) >= self._began_ns and is_used(file.pages):
                 self._written_in_set_up.add(file.path)
@@ -81,7 +85,8 @@ class MappedFiles:
             seen = self._seen[node]
             if seen[0] not in self.written and (now.get(node) or self._contents(node)) != seen:
                 self.written.add(seen[0])
-        return {"mapped files": sorted(self.written), "mapped contents": list(now.values())}
+        doubted = [(self._seen[node][0], None) for node in self._doubted]
+        return {"mapped files": sorted(self.written), "mapped contents": [*now.values(), *doubted]}
 
     def after_restore(self, group: CollectiveGroup, refilled: Collection[int]) -> None:
         """A collective call."""
@@ -101,15 +106,28 @@ class MappedFiles:
         if (place := (epoch, part, step)) > self._told:
             self._tell(*place)
         if place > self._lost_at:
-            self._doubted = []
+            self._doubted, self._unsound = [], []
+        self._reads.opened.clear()
         for node in self._still_mapped(self._doubted):
             self._reads.watch(self.files[node].pages)
         self._is_watching = True
 
     def after_users_code(self) -> None:
         """Call before Drumline reads any array, and before anything that came of a read can be saved."""
-        doubted, self._is_watching = self._doubted if self._is_watching else [], False
-        if names := {_variable_of(node) for node in doubted if self._reads.has_read(self.files[node].pages)}:
+        if not self._is_watching:
+            return
+        repeats_top, self._is_mid_epoch, self._is_watching = self._is_mid_epoch, False, False
+        read = [node for node in self._unsound if self.files[node].path in self._reads.opened]
+        read += [node for node in self._doubted if self._reads.has_read(self.files[node].pages)]
+        written = [node for node in self.files if repeats_top and self._seen[node][0] in self.written]
+        wiped = (node for node in self._still_mapped(written) if self._contents(node) != self._seen[node])
+        if names := set(map(_variable_of, wiped)):
+            raise self._refusal(
+                f"the code above the batch loop has written to the mapped file of {some_of(names)} again, "
+                "which may have undone what saved steps wrote. Keep such numbers in memory",
+                names,
+            )
+        if names := set(map(_variable_of, read)):
             raise self._refusal(
                 f"the loop reads {some_of(names)}, which is mapped from a file that may hold what lost steps "
                 'wrote. Keep such numbers in memory, as np.load and mmap_mode="c" do, or only assign to the '
@@ -123,7 +141,7 @@ class MappedFiles:
         first, self._lost_at, lives = call_in_session(None, written_files.mapped, sender.run, sender.rank)
 
         def is_sound(node: SeenObject) -> bool:
-            if self._seen[node] in self._at_checkpoint:
+            if self._seen[node] in self._at_checkpoint or _changed_ns(self.files[node]) < self._old_saved_ns:
                 return True
             if saved and saved.owner == sender.run:
                 return False
@@ -143,6 +161,9 @@ class MappedFiles:
                 names,
             )
         self._doubted = [node for node in self._read if node not in sound]
+        self._unsound = [node for node in self.files if node not in sound]
+        if self._unsound:
+            self._reads.watch_opens()
         if first is None and self._doubted:  # This program has not seen the steps that were lost.
             self._lost_at = (sys.maxsize,)
         contents = [self._seen[node] for node in sound]

@@ -7,6 +7,7 @@ nothing, so it goes through a second mapping of the same file.
 import ctypes
 import mmap
 import os
+import sys
 from functools import cache
 from typing import Any
 
@@ -23,8 +24,16 @@ class MappedReads:
 
     def __init__(self) -> None:
         self._second: dict[range, Any] = {}  # By the addresses of the first.
+        self.opened: set[str] = set()  # For reading, which passes the mapping by.
         self._has_forked = False  # A child has its own tables.
         os.register_at_fork(before=lambda: setattr(self, "_has_forked", True))
+
+    def watch_opens(self) -> None:
+        def hook(event: str, arguments: tuple[Any, ...]) -> None:
+            if event == "open" and type(arguments[0]) is not int and not arguments[2] & os.O_WRONLY:
+                self.opened.add(os.path.realpath(os.fsdecode(arguments[0])))
+
+        sys.addaudithook(hook)
 
     def watch(self, pages: range) -> None:
         start, size = ctypes.c_size_t(pages.start), ctypes.c_size_t(len(pages))

@@ -29,7 +29,7 @@ from drumline.training.member.set_up import (
 )
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
-from drumline.training.member.set_up.holders import filled_from
+from drumline.training.member.set_up.holders import ANY_NAME, filled_from
 from drumline.training.member.set_up.inputs import looks_for_files, variables_named_by
 from drumline.training.member.set_up.loop_code import LoopCode
 from drumline.training.member.set_up.record import Pair, Record, compare, record_of
@@ -97,7 +97,7 @@ class SetUpCheck:
             place := (reader.f_code, reader.f_lasti, reader.f_back and reader.f_back.f_lasti)
         ) not in self._reads:
             self._reads[place] = filled_from(reader, self._tracker.carrier.top)
-        if self._reads[place]:
+        if self._reads[place] - {ANY_NAME}:
             self._told[name] = value
 
     @property
@@ -251,7 +251,10 @@ class SetUpCheck:
                 self._look.setdefault(pair.name, self._summary(pair))
         # After a resize, no repeated step would show that a new value matters.
         may_stay = self._differs_only_now if self._is_resized else self._differs_again
-        unsteady = (p for p in self._lost if may_stay(p.name) and not _has_other_data(p, first, self._now))
+        unsteady = [pair for pair in self._lost if may_stay(pair.name)]
+        if unsteady:
+            reach = code.reach_in(self._now)
+            unsteady = [p for p in unsteady if not (reach.has(p) and _has_other_data(p, first, self._now))]
         self._unsteady |= {sealed_record.digest(pair.name) for pair in unsteady}
 
     def _first_record(self, code: LoopCode, process: own_values.Process) -> Record:
@@ -297,7 +300,7 @@ class SetUpCheck:
 
     def _was_assigned_from_start(self, pair: Pair) -> bool:
         """From `gang.generation` or `gang.step`. What holds it may have several names."""
-        names, holder = pair.name.split("."), pair.above
+        names, holder = [ANY_NAME, *pair.name.split(".")], pair.above
         while holder and holder.path:
             roots = self._now.nodes[0].edges.items()
             names += [str(name).rpartition(".")[2] for name, at in roots if at == holder.now]

@@ -12,7 +12,8 @@ _LOADS = (
     "LOAD_ATTR",
     "STORE_FAST_LOAD",
 )
-_RETURNED = "<returned>"
+_RETURNED, ANY_NAME = "<returned>", "<any>"
+_KEEP_NOTHING = frozenset({"print", "debug", "info", "warning"})
 
 
 def filled_from(reader: FrameType, top: FrameType | None) -> set[str]:
@@ -47,6 +48,10 @@ def _targets(code: list[dis.Instruction], start: int) -> set[str]:
             is_of_item = any(other.opname in ("STORE_SUBSCR", "STORE_SLICE") for other in on_line)
             wanted = ("STORE_", *_LOADS) if is_of_item else "STORE_"
             return {name for other in on_line if other.opname.startswith(wanted) for name in _names_in(other)}
+        if each.opname == "POP_TOP" and not depth:  # A call may keep its argument anywhere.
+            line = each.positions and each.positions.lineno
+            on_line = [other for other in code if other.positions and other.positions.lineno == line]
+            return set() if any(_KEEP_NOTHING & _names_in(other) for other in on_line) else {ANY_NAME}
         if each.opname.startswith("POP_") and not depth:
             break
         if each.opname == "JUMP_FORWARD":

@@ -208,7 +208,7 @@ class _Recorder:
             summary = _digest(summary_of(obj))
             if kind == "whole" and (is_plain_container(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
                 kept = self._pickled(obj)
-                if not kept and type(obj) is dict:
+                if not kept and isinstance(obj, dict):
                     kept = hex(sum(map(xxh3_64_intdigest, map(str.encode, map(ascii, obj.items())))))
             if kind == "whole" and (attributes := instances.attributes_of(obj)):
                 rest = dict(edges)

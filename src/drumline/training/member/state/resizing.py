@@ -11,6 +11,7 @@ import numpy as np
 from drumline.errors import ResumeError
 from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import RankState
+from drumline.training.checkpoints.packing import unpack
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays, random_states
 from drumline.training.member.carried.code_words import is_a_name
@@ -45,6 +46,7 @@ class Resizer:
         self._moved: set[str] = set()  # What it has changed on old rank 0.
         self._rows: set[int] = set()  # Old rank 0's, since the start of the run and of the epoch.
         self._equal: dict[str, list[float]] = {}  # The changed numbers that were equal on the old ranks.
+        self._old_rows = 0  # Of all the old ranks, if they had equal shares.
         self._was_one = False  # Whether there was one old rank.
         self._changed = launch.spec.changed
         self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
@@ -89,6 +91,8 @@ class Resizer:
                 state.rows or 0,
                 position.step * (position.batch_size or 0),
             }  # For 0.6.0's runs.
+            workers = unpack(state.made, self._tracker.saved_blobs)["workers"] if state.made else 0
+            self._old_rows = workers * (self._tracker.rows or max(self._rows))
             self._check_named(apart - renewed - seeds.keys(), leaves)
             self._equal = self._numbers(self._moved - apart - seeds.keys())
             self._tracker.after_resize = self._check_step
@@ -103,9 +107,8 @@ class Resizer:
             self._equal = {name: each for name, each in now.items() if each == self._equal[name]}
             return
         self._tracker.after_resize = None
-        own = {
-            name for name in now if any(map(partial(self._counts_rows, rows), self._equal[name], now[name]))
-        }
+        counts_rows = partial(self._counts_rows, rows, sum(group.all_gather(rows)))
+        own = {name for name in now if any(map(counts_rows, self._equal[name], now[name]))}
         if self._was_one:  # An array may be scratch space.
             scalars = marks_of(
                 {n: leaf for n, leaf in self._leaves().items() if now.get(n) and not np.ndim(leaf.value)}
@@ -116,12 +119,13 @@ class Resizer:
     def _numbers(self, names: Collection[str]) -> dict[str, list[float]]:
         return {name: _numbers_in(leaf.value) for name, leaf in self._leaves().items() if name in names}
 
-    def _counts_rows(self, rows: int, saved: float, now: float) -> bool:
+    def _counts_rows(self, rows: int, of_all: int, saved: float, now: float) -> bool:
         """For each of this rank's rows, a count of all ranks' grows by another amount at the new size."""
         per_row = {saved // each for each in self._rows if saved and each and not saved % each}
         if now == saved:  # It may grow only at an epoch's end.
             return 1 in per_row and saved > self._resumption.position.step and not self._was_one
-        return rows > 1 and any(now - saved == each * rows for each in per_row)
+        is_shared = saved * of_all == (now - saved) * self._old_rows
+        return rows > 1 and not is_shared and any(now - saved == each * rows for each in per_row)
 
     def _check_named(self, copied: set[str], leaves: dict[str, Leaf]) -> None:
         """What a trainer logs needs no naming. Nor do batch norm's averages, which DDP takes from rank 0."""
