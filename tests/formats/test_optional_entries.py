@@ -38,7 +38,7 @@ def test_a_mapped_file_still_matches_its_digest(saved):
 def test_an_accumulation_goes_on(saved):
     stored = Tracker(*saved)._process_state_in(saved[0])["gradient weights"]
     (weights := GradientWeights()).restore(stored)
-    assert len(stored) == 7 and (weights._pending_rows, weights.first) == (10, (10, 20))
+    assert (weights._pending_rows, weights._had_pass) == (10, True)
 
 
 def test_a_large_dict_is_still_known_in_another_order(saved):

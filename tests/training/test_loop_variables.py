@@ -45,7 +45,7 @@ def test_a_checkpoint_in_mid_epoch_has_the_weights_that_a_helper_will_return(kee
     fit = keeps if keeps_own else replaces
     with pytest.raises(dl.GangFailedError):
         train(fit, name, max_restarts=0)
-    assert dl.load_checkpoint(name).state["weights"] == (6 if keeps_own else 16)
+    assert dl.load_checkpoint(name, running=True).state["weights"] == (6 if keeps_own else 16)
     assert (
         train(fit, name, resume=True)[0] == dl.load_checkpoint(name).state["weights"] == 24 / (1 + keeps_own)
     )

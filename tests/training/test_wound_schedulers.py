@@ -69,11 +69,13 @@ def test_a_new_length_is_refused_if_set_up_winds_it_on(kind):
         naming_edits(partial(train, kind, 4, length=24, name=name, resume=True))
 
 
-@pytest.mark.parametrize("edit", [{"length": 40}, {"rate": 0.01}], ids=str)
+@pytest.mark.parametrize("edit", [{"length": 40}, {"rate": 0.01}, {"rate": 0.05}], ids=str)
 def test_a_rate_that_is_a_tensor_follows_an_edit(edit):
     def fit(gang, limit, length=20, rate=0.1):
         optimiser = torch.optim.Adam([torch.zeros(1, requires_grad=True)], lr := torch.tensor(rate))
         scheduler, seen = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, length), []
+        if edit == {"rate": 0.05}:
+            gang.track(optimiser=optimiser, scheduler=scheduler)
         lr = lr if "length" in edit else 0  # An edit of a variable that the loop changes is refused.
         for epoch in gang.epochs(2, max_steps=limit):
             for _ in epoch.batches(10):

@@ -423,8 +423,13 @@ class SetUpCheck:
         if not (undone := next((changed[each] for each in holders if each in changed), None)):
             self._has_edited_value |= pair.now is not None and self._now.nodes[pair.now].kind == "value"
             return True
-        if undone.path == pair.path and undone.now and (new := self._new_arrays.get(pair.path)) is not None:
+        new = self._new_arrays.get(pair.path)
+        is_scheduled_rate = pair.path[-1] == "lr" and self._is_scheduled(pair)
+        if undone.path == pair.path and undone.now and new is not None and not is_scheduled_rate:
             return arrays.fill(restored.objects[undone.now], new)
+        return self._is_scheduled(pair)
+
+    def _is_scheduled(self, pair: Pair) -> bool:
         above: Pair | None = pair
         while above and above.path:
             if above.now and self._tracker.follows_edit_of(self._now.objects[above.now], pair.path):
