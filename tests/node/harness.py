@@ -10,6 +10,7 @@ import pickle
 import signal
 import subprocess
 import sys
+import time
 
 import msgspec
 import psutil
@@ -19,7 +20,7 @@ from drumline.node.config import NodeConfig
 from drumline.protocol import control_messages as control
 from drumline.protocol import node_messages as messages
 from drumline.protocol.build import BUILD
-from drumline.protocol.call_messages import ListCalls
+from drumline.protocol.call_messages import ListCalls, ReadClock
 from drumline.protocol.control_messages import ListNodes
 from drumline.protocol.types import Artifact, Caller, Lease
 from drumline.rpc.auth import Gate
@@ -75,6 +76,7 @@ class Rig:
         routes.add(messages.UnnotedCopies, self._hear)
         for kind in control.Attach, ListNodes, ListCalls:  # A later attempt first reads its job's log.
             routes.add(kind, lambda *_: [])
+        routes.add(ReadClock, lambda *_: time.time())
         self.server = serve(Gate(KEY, "127.0.0.1"), routes)
 
     def _hear(self, link, request):
