@@ -10,7 +10,7 @@
 token, and refused any other. A cluster that was rebuilt with the old token worked. But no earlier release's backup opened, and nor did any
 under a new token: four of the five controls of the operator's check failed, as did the stored fixture.
 
-No softer form helps a rebuilt cluster. A backup of 0.6.0 holds no secret, so a forged one can be the same, byte for byte, as a true one, and
+No softer default helps a rebuilt cluster, though an option to require signatures would. A backup of 0.6.0 holds no secret, so a forged one can be the same, byte for byte, as a true one, and
 a forger can remove any mark that says "signed from here on". A cluster that opens those by default opens the forgery.
 
 **Left.** Refusing by default, with a command by which the operator signs what is there, would close it. That adds a step to every upgrade and to

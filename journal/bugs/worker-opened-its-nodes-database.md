@@ -6,7 +6,7 @@
 
 **Cause.** A worker has its node's environment, and code that opens a missing connection was trusted.
 
-**Fix.** A connection's mark has a salted digest of each variable that flows into its assignment. If one differs on the worker, a use of the connection is refused by name. Sending the values would spread passwords, and override an address that a node has on purpose. Such nodes now need `__per_process__`.
+**Fix.** A connection's mark has a salted digest of each variable that flows into its assignment, or into a test that chooses it. If one differs on the worker, a use of the connection is refused by name. Sending the values would spread passwords, and override an address that a node has on purpose. Such nodes now need `__per_process__`.
 
 **Left.** A name that is computed, or that another module or a library reads. Comparing the whole environment would refuse every worker on another machine.
 

@@ -287,8 +287,8 @@ def test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new(mak
         if is_rebuilt:
             assert not done.stdout.startswith("3") and "on an earlier cluster" in done.output
             done = cluster.cli("submit", "--key=another", script, "--", tmp_path, check=False)
-        printed = [line for line in done.stdout.splitlines() if "seems to use a random id" not in line]
-        assert printed == ["3 3 3"], done.output
+        warning, printed = done.stdout.splitlines()
+        assert "seems to use a random id" in warning and printed == "3 3 3", done.output
         cluster.down()
 
 

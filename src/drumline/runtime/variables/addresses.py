@@ -49,9 +49,13 @@ def _read_by_openers(source: bytes, name: object) -> set[str]:
     return read
 
 
-def _assigned(function: ast.FunctionDef, name: object) -> Iterator[ast.AST]:
+def _assigned(function: ast.AST, name: object) -> Iterator[ast.AST]:
     for node in ast.walk(function):
-        if isinstance(node, ast.Assign):
-            inside = (each for target in node.targets for each in ast.walk(target))
+        if isinstance(node, ast.If):
+            if any(any(_assigned(each, name)) for each in (*node.body, *node.orelse)):
+                yield node.test
+        elif isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign | ast.NamedExpr) and node.value:
+            targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+            inside = (each for target in targets for each in ast.walk(target))
             if any(getattr(each, "id", getattr(each, "attr", "")) == name for each in inside):
                 yield node.value

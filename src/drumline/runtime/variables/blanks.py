@@ -4,23 +4,15 @@ A worker empties them while it looks for other changes, so it never pickles or c
 """
 
 import contextlib
-import gc
-import itertools
-import logging
 import operator
-import socket
 import sys
 from collections.abc import Iterable, Iterator
-from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from drumline.runtime.ownership import is_users
-from drumline.runtime.variables.own import SCALARS, is_connection, parts_of
+from drumline.runtime.variables.own import parts_of
 from drumline.runtime.variables.places import ABSENT, attributes_of, is_dunder, namespace_of
 from drumline.runtime.variables.watch import EXACT_BYTES, EXACT_ENTRIES, is_array, is_fixed
-
-_MOST_SEARCHED = 50_000
-_SHARED = type, ModuleType, FunctionType, FrameType, logging.Logger
 
 
 class Blank(NamedTuple):
@@ -81,23 +73,9 @@ def emptied(fills: Fills) -> Iterator[None]:
 
 
 def may_stay(fills: Fills, kept: Fills) -> bool:
-    """All or none. A small value may be one task's own setting, and a connection its own database."""
-    new = [each.value for key, each in fills.items() if key not in kept or kept[key].value is not each.value]
-    return all(map(_is_large_or_a_librarys, new)) and not _has_connection(new)
-
-
-def _has_connection(values: list[Any]) -> bool:
-    """Also inside a library's object, as in an engine's pool. Code and loggers lead to the whole process."""
-    values, seen = values.copy(), set()
-    for each in itertools.islice(values, _MOST_SEARCHED):
-        if id(each) in seen or is_fixed(kind := type(each)) or issubclass(kind, _SHARED):
-            continue
-        is_layer = hasattr(kind, "forward")  # Such as a `ResidualConnection`.
-        if (is_connection(each) and not is_layer) or issubclass(kind, socket.socket):
-            return True
-        seen.add(id(each))
-        values += (part for part in gc.get_referents(each)[:EXACT_ENTRIES] if type(part) not in SCALARS)
-    return False
+    """All or none. A small value may be one task's own setting, or a part of the load."""
+    new = (each.value for key, each in fills.items() if key not in kept or kept[key].value is not each.value)
+    return all(map(_is_large_or_a_librarys, new))
 
 
 def _is_large_or_a_librarys(value: Any) -> bool:

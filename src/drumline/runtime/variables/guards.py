@@ -25,9 +25,9 @@ _OUTSIDE = re.compile(
     r"|to_(csv|json|parquet|sql)|(put|delete)_objects?|insert_(one|many)|publish)"
 )
 _CHANGES_ROWS = re.compile(
-    r"\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
+    r"(^|;)\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
 )
-_OWN_TABLES = re.compile(r":memory:|\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
+_OWN_TABLES = re.compile(r":memory:|^duckdb\.connect\(\)|\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -212,7 +212,8 @@ class _Source:
             at in reached and (each is scope or not each.arguments) for at, each in setters
         ) and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
         texts = [each.value for each in reached if type(each) is ast.Constant and type(each.value) is str]
-        is_known &= not any(map(_CHANGES_ROWS.match, texts)) or any(map(_OWN_TABLES.search, texts))
+        texts += [ast.unparse(each) for each in reached if type(each) is ast.Call and not each.args]
+        is_known &= not any(map(_CHANGES_ROWS.search, texts)) or any(map(_OWN_TABLES.search, texts))
         has_effect, logs, filled, added_to, called = False, False, set(), set(), set()
         for node, inner in reached.items():
             match node:
