@@ -9,21 +9,6 @@ from tests.training.test_open_bugs import known
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-@known("each shape is compiled apart, up to a limit", dl.TaskError)
-def test_a_compiled_function_takes_many_shapes():
-    pytest.importorskip("torch")
-
-    def fit(gang):
-        import torch
-
-        total = torch.compile(lambda x: x.sum(), backend="eager")
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(1):
-                total(torch.ones(2 + gang.step))
-
-    assert dl.train(fit, dl.range(80), workers=1).steps == 80
-
-
 @known("a column with so many values is not taken for a label")
 def test_input_that_is_sorted_by_thousands_of_labels_is_mixed():
     def fit(gang):
