@@ -59,3 +59,23 @@ def test_a_compiled_function_takes_any_count_of_numbers(connected):
         return [compiled(torch.zeros(1), number).item() for number in range(300)]
 
     assert dl.train(fit, workers=1).values == [list(range(300))]
+
+
+@open_bug("its update is sent before the loop can change it", dl.TaskError)
+def test_a_tables_gradients_may_be_clipped(connected):
+    def fit(gang):
+        import torch
+
+        from drumline.torch import Embedding, average_gradients
+
+        table = gang.table("stops", rows=4, width=1, ids="id", optimiser=dl.RowSGD(1))
+        optimiser = torch.optim.SGD((model := Embedding(table)).parameters(), 1)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(4):
+                model(torch.from_numpy(batch["id"])).sum().backward()
+                average_gradients(gang, model)
+                torch.nn.utils.clip_grad_value_(model.parameters(), 0.5)
+                optimiser.step()
+        return table.lookup([0]).item()
+
+    assert dl.train(fit, dl.range(4), workers=1).values[0] == pytest.approx(-0.5, abs=0.02)
