@@ -1,5 +1,8 @@
 """A table's log gets the same patience with S3 as any other read."""
 
+import json
+import pickle
+
 import deltalake
 import pyarrow as pa
 import pytest
@@ -12,9 +15,30 @@ import drumline as dl
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
 
+PROGRAM = """
+import json, sys
+import cloudpickle
+import drumline as dl
+
+try:
+    found = dl.read_delta("s3://b/t", storage_options=json.loads(sys.argv[1]))
+except dl.InputError as error:
+    found = error
+print(cloudpickle.dumps(found).hex())
+"""
+
+
+def read_delta_apart(cluster, options):
+    """In a new process, since the library's threads stay in the network of the first test that used them."""
+    found = pickle.loads(bytes.fromhex(cluster.run(cluster.write(PROGRAM), json.dumps(options)).stdout))
+    if isinstance(found, dl.InputError):
+        raise found
+    return found
+
+
 @pytest.fixture(params=["delta", "iceberg", "catalog"])
-def count(request, tmp_path, s3_store, monkeypatch):
-    rows, reader, table = pa.table({"n": [1]}), dl.read_delta, "s3://b/t"
+def count(request, tmp_path, s3_store, monkeypatch, shared_cluster):
+    rows = pa.table({"n": [1]})
     if request.param == "delta":
         deltalake.write_deltalake(tmp_path / "b/t", rows)
     else:
@@ -24,15 +48,17 @@ def count(request, tmp_path, s3_store, monkeypatch):
             catalog = SqlCatalog("test", uri=f"sqlite:///{tmp_path}/catalog.db", warehouse="s3://b")
             catalog.create_namespace("db")
             (made := catalog.create_table("db.t", rows.schema)).append(rows)
-        reader, table = dl.read_iceberg, made.metadata_location
+        table = made.metadata_location
     files = (path for path in tmp_path.glob("b/**/*") if path.is_file())
     s3_store.objects |= {str(path.relative_to(tmp_path / "b")): path.read_bytes() for path in files}
+    if request.param == "delta":
+        return lambda **options: read_delta_apart(shared_cluster, s3_store.options(**options)).count()
     if request.param == "catalog":
         lent = {"endpoint": s3_store.url, "region": "us-east-1", "access-key-id": "granted-0"}
         table = StaticTable.from_metadata(
             table, {f"s3.{k}": v for k, v in lent.items()} | {"s3.secret-access-key": "s"}
         )
-    return lambda **options: reader(table, storage_options=s3_store.options(**options)).count()
+    return lambda **options: dl.read_iceberg(table, storage_options=s3_store.options(**options)).count()
 
 
 def test_a_tables_log_is_read_again_after_timeouts(s3_store, count):

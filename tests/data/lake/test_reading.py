@@ -15,6 +15,7 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from tests.data.lake import tables
+from tests.data.lake.test_in_s3 import read_delta_apart
 from tests.data.reading import read
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
@@ -71,13 +72,13 @@ def test_iceberg_histories(tmp_path, seed=0):
     assert dl.get(dl.remote(lambda rows: rows.count()).remote(dl.read_iceberg(table))) == expected.height
 
 
-def test_delta_in_s3(tmp_path, s3_store):
+def test_delta_in_s3(tmp_path, s3_store, shared_cluster):
     tables.delta_history(tmp_path, Random(0), {})
     more = tables.delta_rows(tmp_path)[:1].drop("id").join(large().select(id="x"), how="cross")
     deltalake.write_deltalake(tmp_path, more, mode="append")  # A file that is read by ranges.
     files = (path for path in tmp_path.rglob("*") if path.is_file())
     s3_store.objects |= {f"t/{path.relative_to(tmp_path)}": path.read_bytes() for path in files}
-    rows = dl.read_delta("s3://b/t", storage_options=s3_store.options())
+    rows = read_delta_apart(shared_cluster, s3_store.options())
     check(rows, expected := tables.delta_rows(tmp_path), FILTERS)
     assert_frame_equal(rows.collect().sort("id"), expected.sort("id"))
     assert {request.signer for request in s3_store.requests} == {"key"}
