@@ -27,9 +27,9 @@ def test_a_file_is_watched_however_many_the_loop_writes(tmp_path):
         train(fit, "many", 1)
 
 
-def inserting(path, name, reads):
+def inserting(path, name, reads, connect=lambda path: sqlite3.connect(path)):
     def execute(statement):
-        with contextlib.closing(sqlite3.connect(path)) as database, database:
+        with contextlib.closing(connect(path)) as database, database:
             return database.execute(statement).fetchall()
 
     def fit(gang):
@@ -47,6 +47,16 @@ def inserting(path, name, reads):
 def test_a_database_that_lost_steps_changed_is_not_read(tmp_path):
     with pytest.raises(dl.GangFailedError, match=r"reads back .*steps\.db"):
         train(inserting(tmp_path / "steps.db", "read", True), "read", 1)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, reason="only sqlite3.connect with a path is watched")
+@pytest.mark.parametrize("how", ["uri", "dbapi2"])
+def test_nor_is_one_that_is_opened_in_another_way(tmp_path, how):
+    def connect(path):
+        return sqlite3.connect(f"file:{path}", uri=True) if how == "uri" else sqlite3.dbapi2.connect(path)
+
+    with pytest.raises(dl.GangFailedError, match="reads back"):
+        train(inserting(tmp_path / "steps.db", how, True, connect), how, 1)
 
 
 def test_it_may_be_written_again(tmp_path):

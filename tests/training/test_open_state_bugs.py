@@ -71,6 +71,20 @@ def test_a_frame_that_set_up_drew_outlasts_a_restart():
         assert train(fit, "frame", 1) == [1]
 
 
+@known("only flat containers are compared")
+def test_a_long_list_of_pairs_that_set_up_drew_outlasts_a_restart():
+    def fit(gang):
+        pairs, seen = list(map(tuple, np.random.default_rng().random((100_000, 2)).tolist())), set()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "pairs", 4)
+                seen.add(pairs[19_999])
+        return len(seen)
+
+    with OR_STOPPED:
+        assert train(fit, "pairs", 1) == [1]
+
+
 def reading_natively(path, name, has_seccomp):
     def fit(gang):
         if not has_seccomp:
