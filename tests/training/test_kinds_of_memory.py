@@ -198,7 +198,8 @@ def test_rows_that_ranks_write_to_one_file_outlast_a_restart_and_a_resume(path):
     assert train(lambda gang: fit(gang, 2), "rows", 2, resume=True).steps == 16
 
 
-def test_a_file_that_set_up_empties_cannot_be_put_together_from_several_ranks(path):
+@pytest.mark.parametrize("is_last", [False, True], ids=["in any order", "rank 1 after rank 0's restore"])
+def test_a_file_that_set_up_empties_cannot_be_put_together_from_several_ranks(path, is_last):
     def fit(gang):
         if not gang.rank:
             ids = np.memmap(path, int, "w+", shape=160)
@@ -206,12 +207,19 @@ def test_a_file_that_set_up_empties_cannot_be_put_together_from_several_ranks(pa
         if gang.rank:  # It is never read, which would be a second ground for a refusal.
             ids = np.memmap(path, int)
         for epoch in gang.epochs(1):
+            while (
+                is_last
+                and gang.generation
+                and gang.rank
+                and not os.system(f"cmp -s -n 1280 {path} /dev/zero")
+            ):
+                os.sched_yield()
             for batch in epoch.batches(10):
-                crash_once_saved(gang, "emptied", 4)
+                crash_once_saved(gang, f"emptied {is_last}", 4)
                 ids[batch["id"]] = 1
 
     with pytest.raises(dl.ResumeError, match=r"fit\.ids.*several ranks"):
-        train(fit, "emptied", 2)
+        train(fit, f"emptied {is_last}", 2)
 
 
 @pytest.mark.parametrize(

@@ -48,6 +48,7 @@ class MappedFiles:
         self._written_in_set_up: set[str] = set()
         self._unsound: list[SeenObject] = []  # The doubted, and those that have no digest.
         self._old_saved_ns = 0  # When the checkpoint was taken, if that was by a release with no digests.
+        self._wiped: set[str] = set()  # Variables whose files changed while the top of an epoch ran again.
         self._is_watching = False
         self._lost_at: Place = ()  # No lost process came further.
         self._told: Place = ()  # The program knows that this one may come so far.
@@ -103,6 +104,12 @@ class MappedFiles:
             )
 
     def before_users_code(self, epoch: int, part: int, step: int) -> None:
+        if names := self._wiped:  # Only now, since `after_restore` may find that another rank did it.
+            raise self._refusal(
+                f"the code above the batch loop has written to the mapped file of {some_of(names)} again, "
+                "which may have undone what saved steps wrote. Keep such numbers in memory",
+                names,
+            )
         if (place := (epoch, part, step)) > self._told:
             self._tell(*place)
         if place > self._lost_at:
@@ -121,13 +128,8 @@ class MappedFiles:
         read += [node for node in self._doubted if self._reads.has_read(self.files[node].pages)]
         written = [node for node in self.files if repeats_top and self._seen[node][0] in self.written]
         wiped = (node for node in self._still_mapped(written) if self._contents(node) != self._seen[node])
-        if names := set(map(_variable_of, wiped)):
-            raise self._refusal(
-                f"the code above the batch loop has written to the mapped file of {some_of(names)} again, "
-                "which may have undone what saved steps wrote. Keep such numbers in memory",
-                names,
-            )
-        if names := set(map(_variable_of, read)):
+        self._wiped |= set(map(_variable_of, wiped))
+        if not self._wiped and (names := set(map(_variable_of, read))):
             raise self._refusal(
                 f"the loop reads {some_of(names)}, which is mapped from a file that may hold what lost steps "
                 'wrote. Keep such numbers in memory, as np.load and mmap_mode="c" do, or only assign to the '
