@@ -42,7 +42,10 @@ SHARING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each ran
 
 
 @pytest.mark.parametrize("workers", [1, pytest.param(8, marks=SHARING)])
-def test_ranks_that_share_a_slot_keep_to_the_bound(workers):
+def test_ranks_that_share_a_slot_keep_to_the_bound(workers, monkeypatch):
+    # Members load the trainers that their program has, and other tests may have imported some here.
+    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+
     def fit(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
