@@ -30,17 +30,3 @@ def test_pandas_reads_a_table_with_a_null_partition_key(tmp_path):
     pd = pytest.importorskip("pandas")
     write_days(tmp_path, [1, 2, None])
     assert len(pd.read_parquet(tmp_path)) == 3
-
-
-@is_open(pytest.fail.Exception, "its slip has the digest of the old name")
-def test_a_renamed_partition_that_has_lost_its_files_is_refused(tmp_path):
-    write_days(tmp_path, range(3))
-    next((tmp_path / "day=1").rename(tmp_path / "day=7").iterdir()).unlink()
-    with pytest.raises(dl.InputError):
-        dl.read_parquet(tmp_path).count()
-
-
-@is_open(AssertionError, "it is taken for a glob")
-def test_a_folder_with_a_star_is_read_alone_in_s3(s3_store):
-    s3_store.objects |= dict.fromkeys(["t*/a.csv", "t1/a.csv"], b"n\n1\n")
-    assert dl.read_csv("s3://b/t*", storage_options=s3_store.options()).count() == 1

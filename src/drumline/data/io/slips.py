@@ -50,10 +50,20 @@ def digest_of(partition: str, table: str) -> str:
     return xxhash.xxh64_hexdigest(os.fsencode(partition[len(table) + 1 :]))
 
 
-def mark_folder(folder: str) -> None:
-    """On a disk a slip outlives its folder, so it must not speak for a later one of that name."""
+def mark_folder(folder: str, write: WriteId) -> None:
+    """On a disk a slip knows only a name. Its folder may get another, and a later folder may get this one."""
     with contextlib.suppress(OSError):
-        os.setxattr(folder, _ATTRIBUTE, b"")
+        os.setxattr(folder, _ATTRIBUTE, _mark_of(write))
+
+
+def is_marked_by(folder: str, write: WriteId) -> bool:
+    with contextlib.suppress(OSError):
+        return os.getxattr(folder, _ATTRIBUTE) == _mark_of(write)
+    return False
+
+
+def _mark_of(write: WriteId) -> bytes:
+    return f"{write.attempt}-{write.tag}".encode()
 
 
 def is_later_folder(folder: str) -> bool:
