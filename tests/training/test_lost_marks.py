@@ -56,7 +56,10 @@ def test_a_database_that_lost_steps_changed_is_not_read(tmp_path):
 
 
 def through_sqlalchemy(path):
-    return pytest.importorskip("sqlalchemy").create_engine(f"sqlite:///{path}").raw_connection()
+    engine = pytest.importorskip("sqlalchemy").create_engine(
+        f"sqlite:///{path}", isolation_level="AUTOCOMMIT"
+    )
+    return engine.raw_connection()
 
 
 CONNECTS = {
@@ -68,7 +71,6 @@ CONNECTS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unfixed")
 @pytest.mark.parametrize("how", CONNECTS)
 def test_nor_is_one_that_is_opened_in_another_way(tmp_path, how):
     with pytest.raises(dl.GangFailedError, match=r"reads back .*my steps\.db"):
@@ -103,7 +105,6 @@ def test_a_marker_keeps_an_effect_from_being_repeated(tmp_path):
     train(marking(tmp_path / "done", "effect", lambda _: (tmp_path / "sent").mkdir()), "effect", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unfixed")
 def test_a_marker_does_not_skip_work_on_the_loops_variables(tmp_path):
     with pytest.raises(dl.GangFailedError, match=r"tests for .*done.* changed fit\.done"):
         train(marking(tmp_path / "done", "work", lambda done: done.append(1)), "work", 1)
@@ -134,15 +135,14 @@ MARKERS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unfixed")
 @pytest.mark.parametrize("name", MARKERS)
 def test_a_run_is_refused_until_such_a_marker_is_deleted(tmp_path, name):
     for is_resumed in False, True:
         fit = averaging(tmp_path, name, *MARKERS[name], crashes=not is_resumed)
         with pytest.raises(dl.GangFailedError, match=r"tests for .*epoch 0.* changed fit\.total"):
-            train(fit, name, resume=is_resumed)
+            train(fit, name, resume=is_resumed, changed=["crashes"])
     (tmp_path / "epoch 0").rename(tmp_path / "away")
-    assert train(fit, name, resume=True).values == [12, 12]
+    assert train(fit, name, resume=True, changed=["crashes"]).values == [12, 12]
 
 
 def test_a_marker_of_saved_work_or_of_another_run_is_the_programs_own_affair(tmp_path):

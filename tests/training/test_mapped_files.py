@@ -62,7 +62,6 @@ def counting_in_bytes(path, name, way):
     return fit
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="unfixed")
 @pytest.mark.parametrize("way", ["itself", "a view"])
 def test_a_bare_mapping_is_not_read_either(path, way):
     with pytest.raises(dl.ResumeError, match=r"the loop reads fit\..* mapped"):

@@ -6,14 +6,24 @@ from collections.abc import Callable
 from functools import wraps
 from types import FrameType
 from typing import Any
+from urllib.parse import unquote, urlsplit
+
+BeforeRead = Callable[[], None]
 
 
-def watch_databases(sqlite: Any, on_connect: Callable[[str, FrameType], Callable[[], None] | None]) -> None:
-    """`on_connect` gets the path and the caller. It may return what to call before a table is read."""
+def watch_databases(
+    sqlite: Any, on_connect: Callable[[str, FrameType], BeforeRead | None], unwatched: set[BeforeRead]
+) -> None:
+    """`on_connect` gets the path and the caller. It may return what to call before a table is read.
 
-    @wraps(connect := sqlite.connect)
+    That goes to `unwatched` for a connection that did not come from `connect`. The interpreter tells of those
+    too, but before they can take an authoriser.
+    """
+
+    connect = sqlite.connect
+
     def watched(database: Any, *arguments: Any, **options: Any) -> Any:
-        before_read = on_connect(os.fsdecode(database), sys._getframe(1))
+        before_read = on_connect(_path_in(database), sys._getframe(1))
         if before_read and len(arguments) < 6:  # A statement that set-up has cached would not be asked about.
             options["cached_statements"] = 0
         connection = connect(database, *arguments, **options)
@@ -32,4 +42,22 @@ def watch_databases(sqlite: Any, on_connect: Callable[[str, FrameType], Callable
             connection.set_authorizer(authorise)
         return connection
 
-    sqlite.connect = watched
+    def on_event(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "sqlite3.connect" and not _is_inside(watched.__code__, caller := sys._getframe(1)):
+            unwatched.update(filter(None, [on_connect(_path_in(arguments[0]), caller)]))
+
+    wraps(connect)(watched)
+    for module in filter(None, [sqlite, *map(sys.modules.get, ("sqlite3", "sqlite3.dbapi2"))]):
+        vars(module)["connect"] = watched
+    sys.addaudithook(on_event)
+
+
+def _is_inside(code: object, frame: FrameType | None) -> bool:
+    while frame and frame.f_code is not code:
+        frame = frame.f_back
+    return bool(frame)
+
+
+def _path_in(database: Any) -> str:
+    name = os.fsdecode(database)
+    return unquote(urlsplit(name).path) if name.startswith("file:") else name

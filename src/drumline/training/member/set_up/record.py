@@ -99,6 +99,12 @@ def written_name(dotted_path: str) -> str:
     return ".".join(word for word in words if word not in _UNWRITTEN)
 
 
+def variable_named(dotted_path: str) -> str:
+    """The variable that holds it, for a message."""
+    first, *rest = written_name(dotted_path).split(".")[:2]
+    return ".".join([first, *filter(is_a_name, rest)])
+
+
 def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), room: int = 0) -> Record:
     """`room` is for copies of objects. Arrays whose memory is `saved_anyway` need none."""
     return _Recorder(saved_anyway, room).record(roots)
@@ -126,7 +132,12 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
         other = None if pair.now is None else now.nodes[pair.now]
         if any(each and each.kind == "exempt" for each in (one, other)):
             continue
-        if pair.first is None or pair.now is None or not (one and other) or one.cls != other.cls:
+        if (
+            pair.first is None
+            or pair.now is None
+            or not (one and other)
+            or _class_of(one) != _class_of(other)
+        ):
             differing.append(pair)
             continue
         if one.kind not in _IMMUTABLE:
@@ -143,6 +154,11 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
                 ends = one.edges.get(step), other.edges.get(step)
                 queue.append(Pair((*pair.path, step), *ends, pair, one.kind == "mapping"))
     return differing, partners
+
+
+def _class_of(node: Node) -> str:
+    """A start may have wrapped a library's native function, as a restart does `sqlite3.connect`."""
+    return node.cls.replace("builtins:builtin_function_or_method ", "builtins:function ")
 
 
 def _has_other_order(one: Node, other: Node) -> bool:

@@ -14,14 +14,13 @@ from drumline.training.checkpoints.format import RankState
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays, random_states
-from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.kinds import kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.determinism.polars_seeds import polars_state, set_polars_state
 from drumline.training.member.loop.gradient_weights import DEBT
 from drumline.training.member.set_up.edits import is_among
-from drumline.training.member.set_up.record import written_name
+from drumline.training.member.set_up.record import variable_named, written_name
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
@@ -138,7 +137,9 @@ class Resizer:
         libraries = ("torch.nn.modules.batchnorm", *["torchmetrics"] * of_trainer)
         spared += [name for name, leaf in leaves.items() if type(leaf.value).__module__.startswith(libraries)]
         own = (name for name in copied if not f"{name}.".startswith(tuple(f"{each}." for each in spared)))
-        names = sorted({_shown(name) for name in own if not is_among(written_name(name), self._changed)})
+        names = sorted(
+            {variable_named(name) for name in own if not is_among(written_name(name), self._changed)}
+        )
         if names and self._is_resumed:
             raise ResumeError(
                 f"each rank had its own {some_of(names)}, and with other workers all would get rank 0's, so "
@@ -147,9 +148,8 @@ class Resizer:
                 "min_workers if there are fewer slots. The checkpoint is kept"
             )
         if copied:
-            self._tell(
-                f"has another size, so every rank goes on with rank 0's {some_of({*map(_shown, copied)})}"
-            )
+            shown = some_of({*map(variable_named, copied)})
+            self._tell(f"has another size, so every rank goes on with rank 0's {shown}")
 
     def _seeds(self) -> Marks:
         leaves = self._leaves().items()
@@ -158,12 +158,6 @@ class Resizer:
     def _leaves(self) -> dict[str, Leaf]:
         polars = {POLARS: Leaf(repr(state), None)} if (state := polars_state()) else {}
         return self._tracker.leaves() | leaves_of({}, global_generators()) | polars
-
-
-def _shown(name: str) -> str:
-    """Of the variable that holds it."""
-    first, *rest = written_name(name).split(".")[:2]
-    return ".".join([first, *filter(is_a_name, rest)])
 
 
 def _numbers_in(value: Any) -> list[float]:

@@ -19,6 +19,7 @@ from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism import compiled_shapes
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.mapped_files import MappedFiles
+from drumline.training.member.files.markers import Markers
 from drumline.training.member.files.own_files import OwnFiles
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
@@ -56,7 +57,7 @@ class Tracker:
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
-        self.files, self.mapped = OwnFiles(), MappedFiles()
+        self.files, self.mapped = OwnFiles(Markers(self.carrier)), MappedFiles()
         self.has_lost_steps = False  # Whether a lost process may have run past the checkpoint.
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
