@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from datetime import datetime
 
 import duckdb
@@ -370,3 +371,13 @@ def test_an_overwrite_may_empty_a_renamed_partition(tmp_path):
     by_day(range(3)).write_parquet(tmp_path, partition_by="day", overwrite=True)
     shutil.rmtree(tmp_path / "day=1")
     assert dl.read_parquet(tmp_path).count() == 2
+
+
+@pytest.mark.parametrize("source", ["day=1", "**/*.parquet"])
+def test_a_copy_without_extended_attributes_shows_a_partition_that_has_lost_its_files(tmp_path, source):
+    rows = dl.range(6).with_columns(day=pl.col("id") % 2, city=pl.col("id") % 3)
+    rows.write_parquet(tmp_path / "table", partition_by=["day", "city"])
+    subprocess.run(["cp", "-r", "table", "copy"], cwd=tmp_path, check=True)
+    next(tmp_path.glob("copy/day=1/city=1/*")).unlink()
+    with pytest.raises(dl.InputError, match="city=1 has none of the files"):
+        dl.read_parquet(tmp_path / "copy" / source)

@@ -31,10 +31,10 @@ def lost_partitions(search: FolderSearch, files: Collection[File], named: Collec
     for folder in empty:
         # Each has replaced those before it, which lie further in.
         writes = list(accumulate((newest[each][0] for each in upwards(folder) if each in newest), max))
-        is_noted = any((each.write, digest_of(folder, each.folder)) in noted for each in writes)
+        noting = [each for each in writes if (each.write, digest_of(folder, each.folder)) in noted]
         if (
             folder in filled
-            or (is_noted and not is_later_folder(folder))
+            or any(not is_later_folder(folder, newest[each.folder][1].path) for each in noting)
             or any(is_marked_by(folder, each.write) for each in writes[-1:] if each.write in with_slips)
             or (writes and writes[-1].folder == folder)
         ):
