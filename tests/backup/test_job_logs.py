@@ -110,7 +110,6 @@ def test_every_stage_and_the_model_before_them_stay_until_the_job_has_finished(c
     assert len(new.backup.steps()) == 4 and new.answer(new.send(GetRun("r2"))).saved.holders
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an adopted run has no job")
 def test_they_stay_while_another_cluster_trains_another_name(cluster):
     cluster.train(1)
     program = begin(cluster)
@@ -124,7 +123,6 @@ def test_they_stay_while_another_cluster_trains_another_name(cluster):
     assert [step for _, step in cluster.backup.steps()] == [11, 12, 20]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a child's run has another job")
 def test_so_do_the_stages_that_its_children_trained(cluster):
     parent = begin(cluster).caller.job
     for step in 10, 11, 12:

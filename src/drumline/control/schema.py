@@ -137,6 +137,7 @@ class Restored(Struct):
     copied_at: float
     was_fetched: bool = False  # Nodes have held its checkpoint.
     was_running: bool = False
+    key: str = ""  # See `RunDescription`.
 
 
 class RunRecord(Record):
