@@ -181,6 +181,27 @@ def test_a_cache_may_count_its_misses_and_a_step_may_time_its_effect(tmp_path, l
     assert (result.generations, result.values) == (2, [(12, 12)])
 
 
+ANSWERS = {
+    "returning": lambda database: database.execute("update counts set n = n + 1 RETURNING n").fetchall(),
+    "rowcount": lambda database: database.execute("update counts set n = 1 where n = 0").rowcount,
+}
+
+
+@pytest.mark.parametrize("name", ANSWERS)
+def test_a_write_that_answers_is_a_read(tmp_path, name):
+    def fit(gang):
+        database = sqlite3.connect(tmp_path / "db", isolation_level=None)
+        database.execute("create table if not exists counts as select 0 as n")
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4, at=6)
+                if gang.step == 5:
+                    ANSWERS[name](database)
+
+    with pytest.raises(dl.GangFailedError, match="reads back"):
+        train(fit, name, 1)
+
+
 def test_a_row_of_progress_may_be_updated_again(tmp_path):
     def fit(gang):
         database = sqlite3.connect(tmp_path / "db", isolation_level=None)
@@ -190,6 +211,6 @@ def test_a_row_of_progress_may_be_updated_again(tmp_path):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
                 crash_once_saved(gang, "progress", 4, at=6)
-                database.execute("update runs set step = ? where name = 'a'", [gang.step])
+                database.execute("update runs set step = ? where name != 'it''s returning'", [gang.step])
 
     assert train(fit, "progress", 1).generations == 2

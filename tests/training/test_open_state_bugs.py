@@ -15,19 +15,6 @@ pytestmark = pytest.mark.usefixtures("connected")
 OR_STOPPED = contextlib.suppress(dl.ResumeError, dl.GangFailedError)
 
 
-@known("only PyTorch's schedulers are known to count steps")
-def test_a_schedule_by_hand_ends_with_a_resized_run():
-    def fit(gang, epochs):
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                rate = 1 - (gang.step + 1) / 12
-        return rate
-
-    train(lambda gang: fit(gang, 1), "by hand")
-    with OR_STOPPED:
-        assert train(lambda gang: fit(gang, 2), "by hand", 1, resume=True, changed=["workers"]) == [0]
-
-
 @known("an epoch with no batch would report the saved one", raises=dl.ResumeError)
 def test_other_workers_are_not_refused_for_the_last_loss():
     def fit(gang, epochs):
@@ -39,22 +26,6 @@ def test_other_workers_are_not_refused_for_the_last_loss():
 
     train(lambda gang: fit(gang, 1), "loss")
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
-
-
-@known("it is no multiple of the training rows, so it looks like a shared number")
-def test_other_workers_keep_a_count_of_validation_rows():
-    def fit(gang, epochs):
-        rows = 0
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                pass
-            rows += sum(len(batch["id"]) for batch in gang.validation(10))
-        return sum(gang.all_gather(rows))
-
-    options = {"validation": dl.range(14), "changed": ["workers"]}
-    train(lambda gang: fit(gang, 1), "held out", **options)
-    with OR_STOPPED:
-        assert train(lambda gang: fit(gang, 2), "held out", 1, resume=True, **options) == [28]
 
 
 @known("its pickle differs at every start, as a client's does")

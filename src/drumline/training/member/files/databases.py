@@ -1,12 +1,15 @@
 """SQLite opens its file to read and write alike, so only SQLite can say that a table is read."""
 
 import os
+import re
 import sys
 from collections.abc import Callable
 from functools import wraps
 from types import FrameType
 from typing import Any
 from urllib.parse import unquote, urlsplit
+
+from drumline.runtime.ownership import is_users
 
 BeforeRead = Callable[[], None]
 
@@ -27,19 +30,8 @@ def watch_databases(
         if before_read and len(arguments) < 6:  # A statement that set-up has cached would not be asked about.
             options["cached_statements"] = 0
         connection = connect(database, *arguments, **options)
-        kinds = sqlite.SQLITE_SELECT, sqlite.SQLITE_INSERT, sqlite.SQLITE_UPDATE, sqlite.SQLITE_DELETE
-        kind = 0  # Of the statement. What an update reads does not reach the loop.
-
-        def authorise(action: int, table: str, *_: object) -> Any:
-            nonlocal kind
-            kind = action if action in kinds else kind
-            is_query = (kind, action) == (sqlite.SQLITE_SELECT, sqlite.SQLITE_READ)
-            if before_read and is_query and not table.startswith("sqlite_"):
-                before_read()
-            return sqlite.SQLITE_OK
-
         if before_read:
-            connection.set_authorizer(authorise)
+            _watch_statements(sqlite, connection, before_read)
         return connection
 
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
@@ -50,6 +42,34 @@ def watch_databases(
     for module in filter(None, [sqlite, *map(sys.modules.get, ("sqlite3", "sqlite3.dbapi2"))]):
         vars(module)["connect"] = watched
     sys.addaudithook(on_event)
+
+
+def _watch_statements(sqlite: Any, connection: Any, before_read: BeforeRead) -> None:
+    """What a write reads reaches the loop only through `RETURNING` or a count of the changed rows."""
+    kinds = sqlite.SQLITE_SELECT, sqlite.SQLITE_INSERT, sqlite.SQLITE_UPDATE, sqlite.SQLITE_DELETE
+    kind = 0  # Of the statement.
+
+    def authorise(action: int, table: str, *_: object) -> Any:
+        nonlocal kind
+        kind = action if action in kinds else kind
+        is_query = (kind, action) == (sqlite.SQLITE_SELECT, sqlite.SQLITE_READ)
+        is_counted = action in kinds[1:] and _counts_changes(sys._getframe().f_back)
+        if (is_query or is_counted) and not table.startswith("sqlite_"):
+            before_read()
+        return sqlite.SQLITE_OK
+
+    def before_statement(text: str) -> None:
+        if re.search(r"\breturning\b", re.sub("'[^']*'", "", text), re.IGNORECASE):
+            before_read()
+
+    connection.set_authorizer(authorise)
+    connection.set_trace_callback(before_statement)
+
+
+def _counts_changes(frame: FrameType | None) -> bool:
+    while frame and not is_users(frame.f_globals.get("__name__")):
+        frame = frame.f_back
+    return bool(frame and {"rowcount", "total_changes"}.intersection(frame.f_code.co_names))
 
 
 def _is_inside(code: object, frame: FrameType | None) -> bool:

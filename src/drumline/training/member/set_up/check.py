@@ -192,8 +192,9 @@ class SetUpCheck:
             return
         if self._tracker.has_schedule_of_steps(epoch + 1):
             raise ResumeError(
-                f"a scheduler counts steps, and a step had {then} rows, and now has {now}, so the schedule "
-                "would cover other rows. Choose the batch size that keeps them or, to go on counting, pass "
+                f"the loop has a scheduler that counts steps, or reads gang.step. A step had {then} rows, "
+                f"and now has {now}, so a schedule would cover other rows. Choose the batch size that keeps "
+                "them or, to go on counting, pass "
                 f"changed={[*self._spec.changed, _SCHEDULE]} to train. The checkpoint is kept"
             )
 
