@@ -67,7 +67,7 @@ def test_lightning_resumes_with_other_workers_after_a_sanity_check_with_torchmet
     with pytest.raises(dl.ResumeError, match="unit was 1, and is now 2"):
         dl.train(lambda gang: fit(gang, 2, 2), rows, workers=1, resume=True, changed=["workers"], **options)
     resumed = dl.train(
-        lambda gang: fit(gang, 2), rows, workers=1, resume=True, changed=["workers"], **options
+        lambda gang: fit(gang, 2), rows, workers=1, resume=True, changed=["workers", "scores"], **options
     )
     assert (resumed.steps, resumed.values) == (15, [3])
 
