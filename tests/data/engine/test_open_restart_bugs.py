@@ -26,7 +26,6 @@ def is_refused(job):
     return job.returncode and "ResumeError" in job.output
 
 
-@open_bug("a listing by native code is not seen")
 def test_input_that_native_code_has_listed_is_not_left_out(shared_cluster, tmp_path, table):
     listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
     job = run(shared_cluster, tmp_path, GROWN.format(listing, ""), "loss", "")
@@ -59,9 +58,9 @@ point("written")
     assert is_refused(job) or seen(tmp_path) == {"mean": 20}
 
 
-@open_bug("the child might mark the new file as done")
-def test_a_harmless_child_may_follow_a_write_that_left_input_out(shared_cluster, tmp_path, table):
-    job = run(shared_cluster, tmp_path, GROWN.format("", "os.system('true')"), "loss", "")
+@open_bug("the program might mark the new file as done")
+def test_a_run_goes_on_though_a_write_above_it_has_new_input(shared_cluster, tmp_path, table):
+    job = run(shared_cluster, tmp_path, GROWN.format("", ""), "loss", "")
     assert not job.returncode, job.output
 
 

@@ -23,15 +23,15 @@ from drumline.data.reruns.write_rules import (
     Earlier,
     Situation,
     WriteNote,
+    check_leaves_nothing_out,
     content_of,
-    is_equal_write,
     is_same_run,
     same_write,
     write_to_complete,
 )
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import clock, own_marks
+from drumline.runtime.reruns import clock
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
 from drumline.runtime.session import Session
@@ -63,7 +63,6 @@ class Verdict(NamedTuple):
     own_tags: list[str] = []
     mark: GangMark = GangMark()
     may_differ: bool = False  # From the write that was made in its place.
-    first_files: set[str] | None = None  # The `outside` of that write, if this one has others.
 
 
 class Ledger:
@@ -111,13 +110,6 @@ class Ledger:
         if self._log.is_kept:
             self._log.note(*self._history.notes[tag])
 
-    def leave_out(
-        self, table: str, names: list[str], written: set[str], are_gone: Callable[[], bool] | None
-    ) -> None:
-        if self._log.is_kept:
-            with self._lock:
-                own_marks.note_left_out(self._log, table, names, written, are_gone)
-
     def has_writes_of(self, run: int) -> bool:
         with self._lock:
             return any((step := e.place.step) and step.run == run for _, e in self._history.notes.values())
@@ -163,12 +155,11 @@ class Ledger:
         if note.completes:
             history.come_to(history.seen_by(caller, note.completes), caller)
         elif found := same_write(self._as_copy(note, now), now):
+            check_leaves_nothing_out(found.note, note, now)
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
-        if found and not is_equal_write(first := found.note, note):
-            return Verdict(True, first_files=None if note.outside <= first.outside else first.outside)
         if found or (lost and self._is_only_for_its_result(caller, now)):
             return Verdict(True)
         if note.kind == "rewrite":

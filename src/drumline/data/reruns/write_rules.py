@@ -376,8 +376,7 @@ def _change_since(earlier: Earlier, new: WriteNote, now: Situation) -> str:
         return "its rows from memory"
     firsts = now.origins(old)
     files = {form for first in firsts for form in first.outside}
-    # An unfinished run keeps its listings, and the caller guards the rest.
-    if not (new.outside <= files or (_has_query_of(old, new) and now.is_needed(earlier))):
+    if not new.outside <= files:
         return "the files that it reads"
     for each in _staged(new, now):
         if not (
@@ -387,9 +386,11 @@ def _change_since(earlier: Earlier, new: WriteNote, now: Situation) -> str:
     return ""
 
 
-def is_equal_write(old: WriteNote, new: WriteNote) -> bool:
-    """Whether it is known to give the same rows."""
-    return _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
+def check_leaves_nothing_out(old: WriteNote, new: WriteNote, now: Situation) -> None:
+    """The old write stands for the new one, whose input the program may go on to mark as done."""
+    is_equal = _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
+    if not is_equal and not new.outside <= {form for each in now.origins(old) for form in each.outside}:
+        raise _other_input(new, "the files that it reads")
 
 
 def _overtakers(earlier: Earlier, now: Situation) -> list[Earlier]:
