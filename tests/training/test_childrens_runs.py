@@ -3,6 +3,7 @@
 import pytest
 
 from tests.backup.test_late_retries import rebuilt
+from tests.support.waiting import wait_for
 
 PROGRAM = """
     import os, subprocess, sys
@@ -66,3 +67,20 @@ def test_nor_does_one_whose_arguments_differ_in_each_attempt(make_cluster):
     for fails in "after", "no":
         c.cli("submit", "--key=week", f"--env=FAIL={fails}", program, check=False)
     assert c.run(SHOW).stdout == "first monday tuesday\n"
+
+
+def test_nor_does_one_whose_leader_changes_after_its_load(make_cluster):
+    c = make_cluster(nodes=2, slots=1, controllers=3)
+    load = 'os.getenv("FAIL") == "no" and (dl.load_checkpoint("model"), hold())'
+    hold = f"""
+    def hold():
+        open("{c.work}/loaded", "w").close()
+        while not os.path.exists("{c.work}/go"):
+            __import__("time").sleep(0.02)
+"""
+    program = c.write(hold + PROGRAM.replace(WARM_START, f'{load}, dl.train(fit, workers=1, name="model")'))
+    assert c.cli("submit", "--key=week", "--env=FAIL=after", program, check=False).returncode == 1
+    retry = c.start_cli("submit", "--key=week", "--env=FAIL=no", program)
+    wait_for((c.work / "loaded").exists)
+    c.kill(c.leader()), (c.work / "go").touch()
+    assert "might start from that result" in retry.wait(check=False).output

@@ -54,7 +54,13 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native 
 
 
 @pytest.mark.parametrize(
-    "listing", ["HERE.glob('in/*')", pytest.param(NATIVE, marks=UNSEEN)], ids=["python", "native"]
+    "listing",
+    [
+        "HERE.glob('in/*')",
+        "e for e in HERE.glob('in/*') if not e.touch()",
+        pytest.param(NATIVE, marks=UNSEEN),
+    ],
+    ids=["python", "delivered after the start", "native"],
 )
 def test_a_retry_keeps_rows_from_memory_whose_listed_input_is_gone(shared_cluster, tmp_path, listing):
     arrive(tmp_path, a=[1])
