@@ -45,6 +45,8 @@ FORMS = {
     "on a rebuilt cluster": WARM_START,
     "loaded by its function": 'dl.train(lambda gang: [sys.argv[1] == "first" or dl.load_checkpoint("model"), '
     'fit(gang)][1], workers=1, name="model")',
+    "loaded in another session": 'sys.argv[1] == "first" or dl.load_checkpoint("model"), dl.disconnect(), '
+    'dl.train(fit, workers=1, name="model")',
     "from its own first stage": f'dl.train(fit, workers=1, name="model", seed=1), {WARM_START}',
 }
 
@@ -59,7 +61,6 @@ def test_a_child_is_refused_just_if_it_loads_an_earlier_attempts_run(make_cluste
     assert ("might start from that result" in retry.output) == ("first stage" not in form)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a child is known only by its arguments")
 def test_nor_does_one_whose_arguments_differ_in_each_attempt(make_cluster):
     c = make_cluster(nodes=2, slots=1)
     program = c.write(PROGRAM.replace("__file__, night]", "__file__, night, os.urandom(4).hex()]"))

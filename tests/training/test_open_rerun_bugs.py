@@ -31,7 +31,6 @@ def or_refusal(program):
     return f"try:\n    {body}\nexcept dl.ResumeError as error:\n    answer('refused', str(error))"
 
 
-@open_bug("nothing tells the two rounds' calls apart")
 def test_a_round_does_not_get_the_run_of_one_that_a_mark_has_skipped(cluster):
     program = """
 import itertools

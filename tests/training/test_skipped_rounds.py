@@ -137,3 +137,17 @@ except dl.ResumeError:
 """
     found = [night(program, options=[f"--env=PASSWORD={each}"]) for each in "abb"]
     assert found[0] == [2, False] and all(weight == 2 or fails for weight, fails in found)
+
+
+def test_a_counted_round_may_list_a_folder_that_later_runs_add_to(cluster):
+    program = """
+def fit(gang):
+    (logs := top / "logs").mkdir(exist_ok=True)
+    (own := logs / f"version_{len(os.listdir(logs))}").mkdir()
+    (own / "loss").write_text("1")
+    return own.name
+
+names = [dl.train(fit, workers=1, seed=seed).values[0] for seed in range(3)]
+lose_machine(), answer(*names)
+"""
+    assert answer_of(cluster, program) == ["version_0", "version_1", "version_2"]

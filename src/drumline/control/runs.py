@@ -118,11 +118,18 @@ class Runs:
             if record.generations or record.restored
         )
 
+    def _note_load(self, run: RunRecord, *jobs: str | None) -> None:
+        if resuming.may_be_repeated(self.all, self._jobs, run.name):
+            for job in (self._jobs.running[id].record for id in jobs if id in self._jobs.running):
+                if job.loaded.get(run.id) != job.attempt:
+                    job.loaded[run.id] = job.attempt
+                    self._outbox.save(job)
+
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()
         gang = resuming.find(self.all, request)
         if gang and (job := self._jobs.job_of(call.peer)):
-            self._jobs.all[job].loaded.add(gang.record.id)
+            self._note_load(gang.record, job, request.child_of)
             for own in (each.record for each in self.of_job(job) if each.record.state == "open"):
                 resuming.check_child(self.all, self._jobs, job, own)
         if gang and gang.record.goes_with_job and self._jobs.job_of(call.peer) != gang.record.job:

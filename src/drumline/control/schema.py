@@ -94,6 +94,8 @@ class JobRecord(Record):
     was_lost: bool = False  # With its cluster, at some time before `ended_at`.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
     last_heard_at: float | None = None  # If its program ended while no controller led.
+    # Of names that a child may train again, the runs that it or its children loaded, and in which attempt.
+    loaded: dict[str, int] = {}
 
     @property
     def has_open_key(self) -> bool:

@@ -13,7 +13,7 @@ import xxhash
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.s3_client import SCHEME
-from drumline.data.io.storage import File
+from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
@@ -124,6 +124,10 @@ def listings_of(pinned: Pinned) -> Listings:
     origins = (node.result.query.pinned for node in nodes_of([pinned.plan]) if isinstance(node, Materialized))
     pins = (each for query in (pinned, *origins) for each in query.pins.items())
     return [(source, decode_pins(pin)) for source, pin in pins if isinstance(source, FileSource)]
+
+
+def s3_of(pinned: Pinned) -> Storage | None:
+    return next((each.storage for each, _ in listings_of(pinned) if not each.storage.is_local), None)
 
 
 def reads_of(sources: Sequence[list[File]]) -> Reads:

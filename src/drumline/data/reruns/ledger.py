@@ -248,11 +248,14 @@ def _few(forms: set[str]) -> set[str]:
 
 
 def _check_receipts_not_lost(new: WriteNote, lost: list[Earlier], receipts: list[Receipt]) -> None:
-    """Only a program that fills the folder in every attempt is taken to have deleted them itself."""
+    """A program may fill the folder in every attempt, but only the first rows are surely no result."""
     present = {each.write.tag for each in receipts}
+    # Release 0.6.0 took no digest.
+    has_first_rows = any(e.note.table_before == new.table_before != "" or not e.note.exact for e in lost)
+    is_refilled = not new.is_input_old and (bool(receipts) or has_first_rows)
     for old in (each.note for each in lost):
         is_same = (old.query, old.keys, old.place.step) == (new.query, new.keys, new.place.step)
-        if is_same and old.finished and old.tag not in present and (old.is_input_old or new.is_input_old):
+        if is_same and old.finished and old.tag not in present and (old.is_input_old or not is_refilled):
             raise ResumeError(
                 f"write_parquet: this job has already changed the rows of {new.folder} in place, and others "
                 "have replaced those files since, with their receipts. They may hold its result, or new "

@@ -68,7 +68,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
-    table_before: str = ""  # In a gang that builds on the folder, a digest of the rows that it found there.
+    table_before: str = ""  # A digest of the rows that it builds on, in a gang or if they are new.
     is_table_unread: bool = False  # It repeats a lost step, and nobody has read the files that it replaces.
     by_row: list[str] = []  # Digests of its `added_by_row` and of its whole plan, apart from paths.
     newest_ns: int = 0  # When the last of its files from other folders was changed.
@@ -139,7 +139,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
             raise ResumeError(
                 f"write_parquet: this job has already changed the rows of {new.folder} in place, and its "
                 "files have been changed by other means since. They may hold that result, or new input. "
-                "Nothing was written. If they are new input, delete the whole folder before you fill it"
+                "Nothing was written. Check the rows, and submit what is left as a new job"
             )
         return found
     for each in (each for each in overtaken if each.note.kind == "rewrite"):

@@ -24,8 +24,9 @@ from drumline.data.reruns.write_rules import MOST_INPUTS
 from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import RUN_ID, LoggedCall
 from drumline.protocol.control_messages import FailRun, GetRun
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, parent_job
 from drumline.runtime.reruns import advice, clock, files, sealing
+from drumline.runtime.reruns.children import Parent
 from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of, unlogged_index
 from drumline.runtime.reruns.names import names_of
@@ -59,13 +60,26 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     _check_name(spec)
     if in_worker():
         return train_in_worker(session, fn, spec)
-    finished = session.run(coordinate(session, TrainCall(log.new_index()), spec))
+    if spec.name and parent_job():
+        finished = _train_in_child(log, spec.name, spec)
+    else:
+        finished = session.run(coordinate(session, TrainCall(log.new_index()), spec))
     if spec.name:
         (entry := names_of(log).entry_for(spec.name)).state, entry.run = "finished", finished.artifact.owner
         with names_of(log).lock:
             names_of(log).timeline(spec.name).begin(entry)
         names_of(log).end(entry)
     return finished
+
+
+def _train_in_child(log: JobLog, name: str, spec: TrainSpec) -> FinishedRun:
+    parent = Parent(log.session)
+    call = TrainCall(log.new_index(), command=parent.command_for(name))
+
+    def watch(coordinator: Coordinator) -> None:
+        coordinator.confirm = lambda _: asyncio.to_thread(parent.note, name, coordinator.run_id, call.command)
+
+    return log.session.run(coordinate(log.session, call, spec, watch))
 
 
 def _check_name(spec: TrainSpec) -> None:

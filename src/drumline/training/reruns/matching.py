@@ -2,6 +2,7 @@
 
 import os
 from dataclasses import dataclass
+from pathlib import PurePath
 
 from msgspec.structs import replace
 
@@ -237,7 +238,23 @@ class Matcher:
         if has_ended and stored.precedes_retry and is_unsure:
             self.reason = "it may have read something that has changed"
             return False
+        if has_ended and self._here.place and self._here.place.is_counted:
+            self._check_marks(stored)
         return True
+
+    def _check_marks(self, stored: Stored) -> None:
+        """A function may find its round by the names that the program has since added or removed."""
+        index, runs, own = stored.call.index, self._runs.earlier, {*stored.uses.outputs, *stored.uses.logs}
+        for name in stored.uses.changed_glances():
+            later = _paths_left_by(runs) - _paths_left_by([e for e in runs if e.call.index <= index])
+            old, now = stored.uses.glances[name], files.glance(name, own | later)
+            if old != now and name not in later and (name.endswith("/") or files.MISSING in (old, now)):
+                raise ResumeError(
+                    f"the program was started again, and {name} has changed since the finished run "
+                    f"{stored.call.run} looked at it. This call may be another round, with the same count. "
+                    f"Loop over the rounds' names, or give each round a key, {KEYS}. To go on now, submit "
+                    "the rounds that are left as a new job"
+                )
 
     def _changed_glance(self, stored: Stored) -> str:
         """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
@@ -399,6 +416,12 @@ class Matcher:
 
     def _builds_on_itself(self, stored: Stored) -> bool:
         return bool(self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads)
+
+
+def _paths_left_by(runs: list[Stored]) -> set[str]:
+    """With their folders."""
+    paths = (PurePath(files.path_of(name)) for e in runs for name in (*e.uses.outputs, *e.uses.logs))
+    return {files.name_of(str(each)) for path in paths for each in (path, *path.parents)}
 
 
 def _attempt_of(stored: Stored) -> int:
