@@ -43,6 +43,23 @@ for turn in itertools.count():
     assert answer_of(cluster, or_refusal(program))[0] in (1, "refused")
 
 
+@open_bug("nothing tells the two rounds' calls apart")
+def test_nor_does_a_round_that_asks_a_server_for_its_work(cluster):
+    with xmlrpc.server.SimpleXMLRPCServer(("127.0.0.1", 0), allow_none=True) as server:
+        server.register_instance([])
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        program = f"""import xmlrpc.client
+marks = lambda: xmlrpc.client.ServerProxy("http://127.0.0.1:{server.server_address[1]}")
+for turn in range(2):
+    if marks().count("done") < 2:
+        [done] = dl.train(lambda gang: marks().count("done"), workers=1).values
+        marks().append("done"), lose_machine(), answer(done)
+"""
+        [found, *_] = answer_of(cluster, or_refusal(program))
+        server.shutdown()
+    assert found in (1, "refused")
+
+
 @open_bug("the file is put back under the open connection")
 def test_a_run_is_trained_again_beside_an_open_database(night):
     program = """

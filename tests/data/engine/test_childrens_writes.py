@@ -5,6 +5,7 @@ import pytest
 
 from tests.data.engine.test_backfills import arrive, rows_in
 from tests.data.engine.test_stopped_programs import run
+from tests.training.test_rerun_gaps import open_bug
 
 PROGRAM = """import subprocess, tempfile
 variables = dict(os.environ)
@@ -39,6 +40,13 @@ def test_a_child_does_not_append_twice(shared_cluster, tmp_path, steps, way):
     )
     job = run(shared_cluster, tmp_path, program, way, "end")
     assert rows_in(tmp_path) == [0, 1] and "Start each child in dl.once" in job.output, job.output
+
+
+@open_bug("only the child's own process knows its parent")
+def test_nor_does_its_task(shared_cluster, tmp_path):
+    program = PROGRAM + "child(f'dl.get(dl.remote(lambda: {APPEND}).remote())'), point('end')"
+    run(shared_cluster, tmp_path, program, "loss", "end")
+    assert rows_in(tmp_path) != [0, 1, 1]
 
 
 def test_a_child_does_not_replace_rows_whose_input_is_gone(shared_cluster, tmp_path):
