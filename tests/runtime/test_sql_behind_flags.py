@@ -33,3 +33,34 @@ PROGRAM = """
 )
 def test_an_insert_is_made_once_in_each_database(shared_cluster, tmp_path, opener, method, answer):
     assert run(shared_cluster, PROGRAM, m=MODULE.format(opener.format(tmp_path), method)) == [answer, "7"]
+
+
+NOTING = """
+import duckdb, sqlite3
+is_ready, INSERT = False, "insert into runs values (1)"
+def sql(query):
+    with sqlite3.connect("{}/a.db") as db:
+        db.execute("create table if not exists runs (a)")
+        return db.execute(query).fetchall()
+def ask():
+    global is_ready
+    if not is_ready:
+        {}
+        is_ready = True
+    return len(sql("select * from runs"))
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its SQL is not seen")
+@pytest.mark.parametrize(
+    "set_up",
+    [
+        "sql(INSERT)",
+        r"sql('-- Note the start.\ninsert into runs values (1)')",
+        "sql('/* The start */ insert into runs values (1)')",
+        "sql('insert into runs values (1)'); rows = duckdb.connect().sql('select 1').fetchall()",
+    ],
+    ids=["in a variable", "below a comment", "after a comment", "beside a database in memory"],
+)
+def test_a_worker_does_not_repeat_an_insert_into_a_file(shared_cluster, tmp_path, set_up):
+    assert run(shared_cluster, PROGRAM, m=NOTING.format(tmp_path, set_up)) == ["1", "1"]
