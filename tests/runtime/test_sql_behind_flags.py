@@ -40,8 +40,7 @@ import duckdb, sqlite3
 is_ready, INSERT = False, "insert into runs values (1)"
 def sql(query):
     with sqlite3.connect("{}/a.db") as db:
-        db.execute("create table if not exists runs (a)")
-        return db.execute(query).fetchall()
+        return db.execute("create table if not exists runs (a)").execute(query).fetchall()
 def ask():
     global is_ready
     if not is_ready:
@@ -51,7 +50,6 @@ def ask():
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its SQL is not seen")
 @pytest.mark.parametrize(
     "set_up",
     [

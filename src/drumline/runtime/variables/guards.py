@@ -27,7 +27,9 @@ _OUTSIDE = re.compile(
 _CHANGES_ROWS = re.compile(
     r"(^|;)\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
 )
-_OWN_TABLES = re.compile(r":memory:|^duckdb\.connect\(\)|\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
+_SQL_COMMENT = re.compile(r"--[^\n]*|/\*.*?\*/", re.S)
+_MAY_REPEAT = re.compile(r"\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
+_IN_MEMORY = re.compile(r":memory:|^duckdb\.connect\(\)")
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -211,9 +213,7 @@ class _Source:
         is_known = all(
             at in reached and (each is scope or not each.arguments) for at, each in setters
         ) and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
-        texts = [each.value for each in reached if type(each) is ast.Constant and type(each.value) is str]
-        texts += [ast.unparse(each) for each in reached if type(each) is ast.Call and not each.args]
-        is_known &= not any(map(_CHANGES_ROWS.search, texts)) or any(map(_OWN_TABLES.search, texts))
+        is_known &= not self._changes_shared_rows(reached)
         has_effect, logs, filled, added_to, called = False, False, set(), set(), set()
         for node, inner in reached.items():
             match node:
@@ -252,6 +252,25 @@ class _Source:
         return Guard(
             flag, done, scope.name, code, has_effect or "" in called, logs, arguments, instance, *groups
         )
+
+    def _changes_shared_rows(self, reached: dict[ast.AST, _Scope]) -> bool:
+        constants = _literals(self.tree.body)
+
+        def texts_in(nodes: Iterable[ast.AST]) -> list[str]:
+            values = (
+                each.value if type(each) is ast.Constant else constants.get(reached[each].path(each))
+                for each in nodes
+            )
+            return [each for each in values if type(each) is str]
+
+        texts = texts_in(reached)
+        texts += [_SQL_COMMENT.sub(" ", each) for each in texts]
+        if not any(map(_CHANGES_ROWS.search, texts)) or any(map(_MAY_REPEAT.search, texts)):
+            return False
+        calls = (each for each in reached if type(each) is ast.Call)
+        openers = [each for each in calls if ast.unparse(each.func) in ("sqlite3.connect", "duckdb.connect")]
+        places = [[ast.unparse(each), *texts_in(_walk([each]))] for each in openers] or [texts]
+        return not all(any(map(_IN_MEMORY.search, each)) for each in places)
 
     def _code_of(
         self, scope: _Scope, alone: ast.If, earlier: list[ast.AST], arguments: tuple[str, ...]
