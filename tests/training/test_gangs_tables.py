@@ -5,9 +5,6 @@ import pytest
 from tests.training.restarting import answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it counts as the function's listing"
-)
 TABLES = ["out/scores/day-{}", "out/scores/day={}"]
 
 
