@@ -64,6 +64,30 @@ def test_npz_checks_other_sequences_too(value):
     test_npz_refuses_what_an_array_would_change(value)
 
 
+@pytest.mark.xfail(strict=True, reason="TODO")
+@pytest.mark.parametrize(
+    ("suffix", "value"),
+    [
+        (".npz", pl.Series([{"a": 1, "b": 2}])),
+        (".npz", np.bytes_(b"salt\0")),
+        (".npz", pl.Series([2**100], dtype=pl.Int128)),
+        (".pt", np.ones(1, np.longdouble)),
+        (".pt", np.longdouble(1)),
+    ],
+    ids=["struct", "bytes", "Int128", "long doubles", "a long double"],
+)
+def test_rare_types_that_do_not_fit_are_refused(suffix, value):
+    with pytest.raises(Error, match=r"export to \.pkl"):
+        export(suffix, value)
+
+
+@pytest.mark.xfail(strict=True, reason="TODO")
+def test_pt_takes_an_array_of_either_byte_order():
+    import torch
+
+    assert torch.load(export(".pt", np.array([1, 2], ">i4")))["value"].tolist() == [1, 2]
+
+
 def test_npz_keeps_the_types_in_a_deque_of_pairs():
     assert np.load(export(".npz", deque([("a", 0.5)])))["value/0/1"] == 0.5
 

@@ -345,6 +345,21 @@ def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_clus
     assert c.status()["jobs"][0]["state"] == "running"
 
 
+@pytest.mark.xfail(strict=True, reason="TODO")
+def test_a_node_names_its_folder_at_slurms_signal_since_a_kill_may_follow(make_cluster):
+    c = make_cluster(up=False)
+    (address,) = ports.choose_addresses(1)
+    c.env |= {"DRUMLINE_TOKEN": "made up for a test", "DRUMLINE_ADDRESS": address}
+    task = {"SLURM_JOB_ID": "1", "SLURMD_NODENAME": "left", "SLURM_CPUS_ON_NODE": "1"}
+    with ports.claim([address]):
+        node = c.start_cli(
+            "slurm-node", "--scratch=.", env=task, prefix=("bash", "-c", 'exec "$@" < <(sleep 600)', "bash")
+        )
+        [folder] = wait_for(lambda: list(c.work.glob("drumline-1-*")), "the node's folder")
+        os.kill(node.pid, signal.SIGTERM)
+        wait_for(lambda: folder.name in node.stderr, "its name")
+
+
 def test_outside_an_allocation_it_says_where_it_belongs(make_cluster):
     run = make_cluster(up=False).cli("slurm", "night.py", check=False, env={"SLURM_JOB_NUM_NODES": ""})
     assert run.returncode == 1 and "sbatch" in run.stderr
