@@ -64,7 +64,6 @@ def test_npz_checks_other_sequences_too(value):
     test_npz_refuses_what_an_array_would_change(value)
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 @pytest.mark.parametrize(
     ("suffix", "value"),
     [
@@ -81,7 +80,6 @@ def test_rare_types_that_do_not_fit_are_refused(suffix, value):
         export(suffix, value)
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 def test_pt_takes_an_array_of_either_byte_order():
     import torch
 

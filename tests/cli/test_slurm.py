@@ -345,7 +345,6 @@ def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_clus
     assert c.status()["jobs"][0]["state"] == "running"
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 def test_a_node_names_its_folder_at_slurms_signal_since_a_kill_may_follow(make_cluster):
     c = make_cluster(up=False)
     (address,) = ports.choose_addresses(1)
