@@ -13,5 +13,8 @@ Four independent checks of 0.6.0 (models) listed what they had no time for. Thes
 | Quotes that a backslash escapes | Refused, at the right line |
 | `Scaler` on values near 1e-170, or on neighbours of 2⁶⁰ | Taken for constants, since a Float64 holds neither their squares nor their differences |
 | A filter that tells −0.0 from 0.0, after `unique` or `group_by` | The answer of lazy Polars, which differs from the eager one |
+| URLs with `//`, `.` or `..` on SeaweedFS | [A bug](bugs/url-with-two-slashes.md), fixed |
+| UniForm's bounds | [A bug](bugs/iceberg-bound-cut-to-milliseconds.md), fixed |
+| A CSV and an NDJSON file, in 125 forms in which people save such files | No value was misread, and each refusal names its line or cause. Dates with the month first or by name stay text, and a spreadsheet's day numbers stay numbers |
 
-Not tried: URLs with `//` on a real store, UniForm's bounds, Iceberg tables from Spark, network file systems, loss of power, and `MergeMaps` and hot keys at their real sizes.
+Not tried: Iceberg tables from Spark, network file systems, loss of power, and `MergeMaps` and hot keys at their real sizes.

@@ -57,6 +57,8 @@ class S3Storage:
                 if isinstance(item, str):
                     tree[folder].folders.append(item)
                     continue
+                if not item.path.startswith(f"{folder}/"):
+                    raise InputError(f"{folder}: the store lists {item.path} for it. Check its slashes.")
                 parent, _, name = item.path.rpartition("/")
                 add(parent).files.extend([item] if name else [])
         return tree
