@@ -167,5 +167,8 @@ def _bounds(
         values = [None if each is None else from_bytes(fields[name].field_type, each) for each in stored]
         return pl.Series(values).cast(dtype)
 
-    # Delta's UniForm takes its bounds from a log that cuts times to milliseconds.
-    return decoded(0), decoded(1) + timedelta(milliseconds=1) if dtype == pl.Datetime else decoded(1)
+    high = decoded(1)
+    if dtype == pl.Datetime:  # Delta's UniForm takes its bounds from a log that cuts times to milliseconds.
+        later = high + timedelta(milliseconds=1)
+        high = later.set(later < high, None)  # The last time of all has wrapped round.
+    return decoded(0), high
