@@ -8,7 +8,7 @@ import pytest
 from tests.data.engine.test_backfills import GROWN, arrive, rows_in
 from tests.data.engine.test_replaced_writers import column
 from tests.data.engine.test_rewrites_in_a_gang import resuming
-from tests.data.engine.test_stopped_programs import run
+from tests.data.engine.test_stopped_programs import retry, run
 from tests.training.test_rerun_gaps import open_bug
 
 
@@ -112,12 +112,15 @@ append(dl.read_parquet(files), "out"), [each.unlink(missing_ok=True) for each in
     assert not job.returncode, job.output
 
 
-@open_bug("only the opens of that folder on the job's hosts are seen")
-def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, tmp_path):
+UNSEEN = open_bug("only the opens of that folder on the job's hosts are seen")
+
+
+@pytest.mark.parametrize("is_edited", [False, pytest.param(True, marks=UNSEEN)])
+def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, tmp_path, is_edited):
     pl.select(v=1).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = """
 os.link(next(HERE.glob("out/*.parquet")), servers_view := HERE / os.environ["DRUMLINE_ATTEMPT"])
 write(dl.from_polars(pl.read_parquet(servers_view) * 2), "out"), point("written")
 """
-    run(shared_cluster, tmp_path, program, "retry", "written")
+    retry(shared_cluster, tmp_path, program, "written", is_edited)
     assert rows_in(tmp_path) == [2]
