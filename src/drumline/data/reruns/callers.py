@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.included import as_pinned
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.storage import File, Storage
@@ -19,7 +20,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
 from drumline.data.reruns.description import describe, digest_of, nodes_of
 from drumline.data.reruns.write_rules import Place, Step
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, job_release
 from drumline.runtime.reruns.places import Round, current_place
 from drumline.runtime.tasks import fresh_start, runner
 from drumline.runtime.tasks.client import worker_client
@@ -139,6 +140,11 @@ def reads_of(sources: Sequence[list[File]]) -> Reads:
     return Reads(real, inputs_of(sources) if real else [])
 
 
+def as_noted(files: Sequence[File]) -> list[File]:
+    """Up to release 0.6.0, a job knew an included file by its copy."""
+    return as_pinned(list(files)) if (job_release() or 0) > 6 else list(files)
+
+
 def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
     groups: dict[tuple[int, str], list[File]] = defaultdict(list)
     for at, files in enumerate(sources):
@@ -148,7 +154,7 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
         InputFiles(
             tag,
             quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
-            quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in own]),
+            quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in as_noted(own)]),
         )
         for (_, tag), own in groups.items()
     ]

@@ -16,6 +16,7 @@ from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
 from drumline.data.reruns.harm import Harm
 from drumline.data.reruns.read_files import ReadFiles
+from drumline.data.reruns.remote_reads import RemoteReads
 from drumline.data.reruns.resumed_writes import lost_steps_write
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import (
@@ -70,6 +71,7 @@ class Ledger:
         self._log, self._lock = log, threading.RLock()
         self._history = WriteHistory(log)
         self._reads = EarlyReads(self._history)
+        self._remote = RemoteReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
         self._taken_over: dict[str, object] = {}  # By the tag of another job's write, who last came to it.
         self._step_reads: dict[tuple[int, int], tuple[object, set[str]]] = {}  # By run and rank.
@@ -80,6 +82,7 @@ class Ledger:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
         if (step := call.caller.step) and step.run in self._log.trials:
             raise ResumeError("write_parquet: a new time or id in the training function may reach these rows")
+        self._remote.add(call.caller, call.reads.folders)
         with self._lock:
             if (tag := call.note.tag) not in self._verdicts:
                 self._verdicts[tag] = self._decide(call)
@@ -114,6 +117,10 @@ class Ledger:
         with self._lock:
             return any((step := e.place.step) and step.run == run for _, e in self._history.notes.values())
 
+    def rewritten_input(self, run: int, index: int) -> str:
+        with self._lock:
+            return self._remote.rewritten(run, index)
+
     def has_written(self, path: str) -> bool:
         return is_part(path) and tag_in(path) in self._history.notes
 
@@ -121,6 +128,7 @@ class Ledger:
         return {tag for tag in tags if tag in self._history.notes}
 
     def recorded_answer(self, caller: Caller, question: str, reads: Reads, has_code: bool) -> bytes | None:
+        self._remote.add(caller, reads.folders)
         with self._lock:
             self._read_in_step(caller).update(reads.folders)
             return self._reads.recorded(caller, question, reads, has_code)

@@ -7,6 +7,7 @@ from pathlib import PurePath
 from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.ledger import ledger_of
 from drumline.data.reruns.write_inputs import can_be_repeated
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import advice, clock, files, fresh, glances, other_disks, sealing
@@ -19,6 +20,7 @@ from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import change_in, is_sent
+from drumline.runtime.tasks.notes import run_digest
 from drumline.training.old.notes import OldNote
 from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunners
 from drumline.training.reruns.notes import Call, CallNote, Form
@@ -228,6 +230,7 @@ class Matcher:
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
         if (
             change := change_in(self._log, uses, load, stored.precedes_retry, stored.is_open)
+            or ledger_of(self._log).rewritten_input(run_digest(stored.call.run or ""), stored.call.index)
             or self._changed_start(stored)
             or self._changed_glance(stored)
         ):
