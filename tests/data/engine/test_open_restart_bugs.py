@@ -46,18 +46,6 @@ point("taken")
     assert is_refused(job) or rows_in(tmp_path) == [seen(tmp_path)["id"]]
 
 
-@open_bug("another library's read gets the rewritten rows")
-def test_polars_reads_the_first_rows_above_a_finished_rewrite(shared_cluster, tmp_path):
-    arrive(tmp_path, a=[10.0, 30.0])
-    program = """
-seen["mean"] = mean = pl.read_parquet(HERE / "in/*.parquet")["v"].mean()
-dl.once("centre", lambda: write(read("in").with_columns(c("v") - mean), "in"))
-point("written")
-"""
-    job = run(shared_cluster, tmp_path, program, "loss", "written")
-    assert is_refused(job) or seen(tmp_path) == {"mean": 20}
-
-
 @open_bug("the program might mark the new file as done")
 def test_a_run_goes_on_though_a_write_above_it_has_new_input(shared_cluster, tmp_path, table):
     job = run(shared_cluster, tmp_path, GROWN.format("", ""), "loss", "")

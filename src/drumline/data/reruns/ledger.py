@@ -33,6 +33,7 @@ from drumline.data.reruns.write_rules import (
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns import clock
+from drumline.runtime.reruns.early_opens import check_unread
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
 from drumline.runtime.session import Session
@@ -164,6 +165,8 @@ class Ledger:
             history.come_to(history.seen_by(caller, note.completes), caller)
         elif found := same_write(self._as_copy(note, now), now):
             check_leaves_nothing_out(found.note, note, now)
+            if self._log.is_unclaimed(found.number) and not note.rows:  # Rows from memory have been compared.
+                check_unread(found.number, note.folder)
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)

@@ -13,6 +13,7 @@ from drumline.protocol.backup_messages import BeginOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns import clock, fresh, generators
+from drumline.runtime.reruns.early_opens import check_unread
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.places import current_place
@@ -138,6 +139,8 @@ def _pass_over_calls(log: JobLog, key: str) -> None:
                 f"the program was started again, and has written {folder} anew, which undid what "
                 f"once({key!r}) had written there. Put all the writes to that folder in calls of once"
             )
+        if log.is_unclaimed(index):
+            check_unread(index, folder)
         log.claim(index)
 
 
