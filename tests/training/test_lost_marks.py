@@ -110,6 +110,22 @@ def test_a_marker_does_not_skip_work_on_the_loops_variables(tmp_path):
         train(marking(tmp_path / "done", "work", lambda done: done.append(1)), "work", 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a marker is stamped only when its step ends")
+def test_nor_does_one_whose_own_step_was_cut_off(tmp_path):
+    def fit(gang):
+        done = []
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                if gang.step == 5 and not (tmp_path / "done").exists():
+                    done.append(1)
+                    (tmp_path / "done").touch()
+                crash_once_saved(gang, "cut off", 4, at=5)
+        return len(done)
+
+    with contextlib.suppress(dl.GangFailedError):
+        assert train(fit, "cut off", 1).values == [1]
+
+
 def averaging(folder, name, exists, make, crashes=True):
     def fit(gang):
         weights, total = np.zeros(2**15), np.zeros(2**15)

@@ -487,7 +487,7 @@ def _has_other_data(pair: Pair, first: Record, now: Record) -> bool:
         return not (arrays.is_dense(obj) and _UNWRITTEN in arrays.bytes_of(obj))
     if isinstance(node.kept, str):
         return bool(node.kept != first.nodes[pair.first].kept)
-    return node.kind == "value" or record.is_plain_container(obj)
+    return node.kind == "value" or record.is_only_data(obj)
 
 
 def _autocast() -> str:

@@ -187,6 +187,9 @@ class _Recorder:
         for node, (path, edges) in zip(made.nodes, children, strict=True):
             for step, child in edges.items():
                 node.edges[step] = by_path.get((*path, step)) or by_id[id(child)]
+        for at, obj in enumerate(made.objects):  # Last, so that frames take no room from the rest.
+            if (node := made.nodes[at]).kind == "whole" and not node.kept and is_frame(obj):
+                made.nodes[at] = node._replace(kept=self._pickled(obj) if len(obj) <= KEPT_BYTES else None)
         return made
 
     def _node(self, found: Found) -> Node:
@@ -294,6 +297,18 @@ def _per_process(obj: Any) -> Collection[str]:
 def is_plain_container(obj: Any) -> bool:
     """Else a copy would have other objects in it."""
     return is_flat(obj) and are_plain(obj) and (not isinstance(obj, dict) or are_plain(obj.values()))
+
+
+def is_frame(obj: Any) -> bool:
+    package, name = str(type(obj).__module__).partition(".")[0], type(obj).__name__
+    return package in ("polars", "pandas") and name in ("DataFrame", "Series")
+
+
+def is_only_data(obj: Any) -> bool:
+    """Then another digest means other data. A frame's also depends on how its texts lie in memory."""
+    if is_flat(obj) and type(obj) in (list, tuple) and not are_plain(obj):
+        return all(type(row) in (list, tuple) and are_plain(row) for row in obj)
+    return is_plain_container(obj)
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:
