@@ -6,6 +6,7 @@ import cloudpickle
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import drumline as dl
@@ -124,12 +125,18 @@ def test_unshuffled_shares_may_differ_in_how_their_columns_relate():
     train("lightgbm", lambda rows: (rows["km"] * (1 + rows["id"].min()))[:, None], shuffle=False)
 
 
-@pytest.mark.parametrize("kind", [np.asarray, pd.Categorical])
+@pytest.mark.parametrize("kind", [np.asarray, pd.Categorical, pd.array, pd.arrays.SparseArray])
 def test_a_frames_flags_and_categories_count_among_its_features(kind):
     from drumline.boosting.lightgbm_rows import sums_of
 
     sums = [sums_of(lgb.Dataset(pd.DataFrame({"a": kind([each, False, True])}))) for each in (False, True)]
     assert sums[0]["features"] != sums[1]["features"]
+
+
+@pytest.mark.xfail(strict=True, reason="Arrow's cast is checked")
+@pytest.mark.parametrize("start", [2**31, 2**60])
+def test_lightgbm_takes_an_arrow_tables_large_integers(start):
+    train("lightgbm", lambda rows: pa.table({"time": pa.array(rows["id"] + start, mask=rows["id"] == 7)}))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only each feature's last bin counts")

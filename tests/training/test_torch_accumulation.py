@@ -195,3 +195,40 @@ def test_accumulated_gradients_may_be_masked_or_sparse(case):
         return (model.weight.grad.to_dense() - wanted).abs().max().item()
 
     assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-6
+
+
+def many_results(gang, width, decay, accumulates=True):
+    import torch
+
+    from drumline.torch import average_gradients
+
+    model, wanted = torch.nn.ParameterList([torch.zeros(width)]), 0
+    model[0].grad = torch.zeros(width)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(4):
+            tasks = torch.randn(10, len(batch["id"]), width)
+            results = [torch.autograd.grad((each @ model[0]).mean(), model[0])[0] for each in tasks]
+            for number, each in enumerate(results):
+                model[0].grad += decay**number * each
+            rows = sum(decay**number * each for number, each in enumerate(tasks))
+            wanted += torch.cat(gang.all_gather(rows)).mean(0)
+            if not accumulates:
+                average_gradients(gang, model)
+    average_gradients(gang, model)
+    return (model[0].grad - wanted).abs().max().item()
+
+
+@pytest.mark.xfail(strict=True, reason="results past the eighth drop the earlier ones")
+@pytest.mark.parametrize(("width", "decay"), [(40, 0.9), (2**19, 1)])
+def test_many_results_of_grad_are_added_at_once(width, decay):
+    assert dl.train(lambda gang: many_results(gang, width, decay), dl.range(13), workers=2).values[0] < 1e-5
+
+
+@pytest.mark.xfail(strict=True, reason="results past the eighth drop the earlier ones")
+def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulation():
+    def run(accumulates):
+        return dl.train(lambda gang: many_results(gang, 2**19, -1, accumulates), dl.range(13), workers=2)
+
+    assert run(False).values[0] < 1e-5
+    with pytest.raises(ValueError, match="add each result"):
+        run(True)
