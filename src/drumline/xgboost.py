@@ -39,14 +39,19 @@ SAMPLING = ("subsample", "colsample_bytree", "colsample_bylevel", "colsample_byn
 
 
 def connect(gang: Gang) -> None:
-    """Join XGBoost's communicator. `train` does so too, but a `QuantileDMatrix` needs it first."""
+    """Make XGBoost's calls collective until `train` returns. A `QuantileDMatrix` needs this first."""
     if gang.size > 1:
         _connect(gang)
 
 
+@cache
+def _open_tunnel(gang: Gang) -> Tunnel:
+    return Tunnel(gang, xgb.build_info()["libxgboost"])
+
+
 @cache  # Which also keeps the tracker alive.
 def _connect(gang: Gang) -> RabitTracker | None:
-    Tunnel(gang, xgb.build_info()["libxgboost"])
+    _open_tunnel(gang)
     tracker = None
     if gang.rank == 0:
         tracker = RabitTracker(gang.size, address_of(0), sortby="task")
@@ -55,6 +60,16 @@ def _connect(gang: Gang) -> RabitTracker | None:
     with contextlib.redirect_stdout(io.StringIO()):  # Each rank would announce itself.
         xgb.collective.init(**arguments, dmlc_task_id=f"{gang.rank:08}", dmlc_timeout=NEVER_S)
     return tracker
+
+
+def _disconnect(gang: Gang) -> None:
+    """Else any later matrix or model would wait for the other ranks, and take in their rows."""
+    tracker = _connect(gang)
+    xgb.collective.finalize()
+    gang.barrier()  # A rank that is lost meanwhile is noticed here.
+    if tracker:
+        tracker.wait_for()
+    _connect.cache_clear()
 
 
 def train(
@@ -87,7 +102,10 @@ def train(
     connect(gang)
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
+    booster = boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
+    if gang.size > 1:
+        _disconnect(gang)
+    return booster
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:

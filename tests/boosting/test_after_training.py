@@ -12,7 +12,6 @@ cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-@pytest.mark.xfail(strict=True, reason="the library stays connected")
 @pytest.mark.parametrize("ranks", [(0,), (0, 1, 2)])
 @pytest.mark.parametrize("library", ["lightgbm", "xgboost"])
 def test_a_ranks_own_model_is_the_same_before_and_after(library, ranks):
@@ -31,7 +30,6 @@ def test_a_ranks_own_model_is_the_same_before_and_after(library, ranks):
     assert all(dl.train(fit, dl.range(600), workers=3, step_timeout=30, max_restarts=0).values)
 
 
-@pytest.mark.xfail(strict=True, reason="the library stays connected")
 def test_xgboost_can_connect_again_to_score_all_ranks_rows():
     def fit(gang):
         ids = 1.0 * gang.share()["id"]

@@ -133,7 +133,6 @@ def test_a_frames_flags_and_categories_count_among_its_features(kind):
     assert sums[0]["features"] != sums[1]["features"]
 
 
-@pytest.mark.xfail(strict=True, reason="Arrow's cast is checked")
 @pytest.mark.parametrize("start", [2**31, 2**60])
 def test_lightgbm_takes_an_arrow_tables_large_integers(start):
     train("lightgbm", lambda rows: pa.table({"time": pa.array(rows["id"] + start, mask=rows["id"] == 7)}))

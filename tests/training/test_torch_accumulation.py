@@ -218,13 +218,11 @@ def many_results(gang, width, decay, accumulates=True):
     return (model[0].grad - wanted).abs().max().item()
 
 
-@pytest.mark.xfail(strict=True, reason="results past the eighth drop the earlier ones")
 @pytest.mark.parametrize(("width", "decay"), [(40, 0.9), (2**19, 1)])
 def test_many_results_of_grad_are_added_at_once(width, decay):
     assert dl.train(lambda gang: many_results(gang, width, decay), dl.range(13), workers=2).values[0] < 1e-5
 
 
-@pytest.mark.xfail(strict=True, reason="results past the eighth drop the earlier ones")
 def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulation():
     def run(accumulates):
         return dl.train(lambda gang: many_results(gang, 2**19, -1, accumulates), dl.range(13), workers=2)

@@ -145,7 +145,6 @@ def test_a_whole_graph_gets_kernels_past_64_shapes():
     assert dl.train(fit, workers=1).values == [sum(range(70))]
 
 
-@pytest.mark.xfail(strict=True, reason="the compiler skips the gang's properties")
 def test_a_whole_graph_reads_the_gangs_numbers():
     def fit(gang):
         import torch
