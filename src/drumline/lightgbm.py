@@ -172,6 +172,9 @@ class _LightGBMTrainer:
     def training_sums(self) -> dict[str, np.ndarray]:
         return lightgbm_rows.sums_of(self._train_set)
 
+    def binned(self) -> None:
+        """A Dataset still has its numbers."""
+
     @property
     def rows(self) -> int:
         return int(self._train_set.num_data())

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
+from xxhash import xxh3_64_digest
 
 from drumline.boosting import xgboost_settings
 from drumline.boosting.own_codes import check_features
@@ -132,9 +133,13 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
 
 
+def _can_copy_bins(matrix: xgb.DMatrix) -> bool:
+    return isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS
+
+
 def _rows_at(matrix: xgb.DMatrix, indices: np.ndarray) -> Any:
     """A QuantileDMatrix gives its rows' bins, and only all at once."""
-    if isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS:
+    if _can_copy_bins(matrix):
         return matrix.get_data()[indices]
     try:
         return matrix.slice(indices, allow_groups=True).get_data()
@@ -294,6 +299,16 @@ class _XGBoostTrainer:
                 features += column_sums(_rows_at(matrix, indices)) if len(indices) else 0
         labels, weights = column_sums(matrix.get_label().ravel()), column_sums(matrix.get_weight())
         return {"features": features, "labels": labels, "weights": weights}
+
+    def binned(self) -> tuple[bytes, bytes] | None:
+        if not isinstance(matrix := self._dtrain, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+            return None
+        parts = list(matrix.get_quantile_cut())
+        if _can_copy_bins(matrix) and self.rows:
+            bins = matrix.get_data()
+            parts += bins.indptr, bins.indices, bins.data
+        order = xgb.__version__.encode() + matrix.get_label().tobytes()  # Releases differ in their bins.
+        return xxh3_64_digest(order), b"".join(xxh3_64_digest(each.tobytes()) for each in parts)
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))

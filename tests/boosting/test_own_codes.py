@@ -138,17 +138,24 @@ def test_lightgbm_takes_an_arrow_tables_large_integers(start):
     train("lightgbm", lambda rows: pa.table({"time": pa.array(rows["id"] + start, mask=rows["id"] == 7)}))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only each feature's last bin counts")
-def test_a_resume_notices_any_edit_of_a_quantile_matrix():
-    def run(rounds, remainder):
+OTHER_BINS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bins depend on the workers")
+
+
+@pytest.mark.parametrize(("first", "later"), [(1, 1), (2, 2), pytest.param(2, 1, marks=OTHER_BINS)])
+def test_a_resume_notices_any_edit_of_a_quantile_matrix(first, later):
+    def run(rounds, remainder, *changed):
         def fit(gang):
             ids = gang.share()["id"]
+            dl.xgboost.connect(gang)
             dl.xgboost.train(
                 gang, {}, xgb.QuantileDMatrix(1.0 * (ids[:, None] % 2 == remainder), ids), rounds
             )
 
-        dl.train(fit, dl.range(100), workers=1, name="flag", resume=rounds > 1)
+        resume = {"workers": later, "resume": True, "changed": [*changed, *["workers"] * (first != later)]}
+        options = resume if rounds > 1 else {"workers": first}
+        return dl.train(fit, dl.range(100), name=f"flag-{first}-{later}", **options).steps
 
     run(1, 0)
-    with pytest.raises(dl.ResumeError):
+    with pytest.raises(dl.ResumeError, match="features"):
         run(2, 1)
+    assert (run(2, 0), run(3, 1, "features"), run(4, 1)) == (2, 3, 4)

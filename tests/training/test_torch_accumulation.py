@@ -230,3 +230,28 @@ def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulat
     assert run(False).values[0] < 1e-5
     with pytest.raises(ValueError, match="add each result"):
         run(True)
+
+
+@pytest.mark.parametrize("way", ["autograd", "func"])
+def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
+    def fit(gang):
+        import torch
+
+        model, _, average = averaged(gang, "average")
+        gaps = []
+        for epoch in gang.epochs(2):
+            total, seen = 0, []
+            for batch in epoch.batches(4):
+                crash_once_saved(gang, f"kept-{way}", 3)
+                seen.append(ids := torch.from_numpy(batch["id"].astype("float32")).square())
+                if way == "func":
+                    part = torch.func.grad(lambda w, x: (w * x).mean())(model.weight.detach(), ids)
+                else:
+                    [part] = torch.autograd.grad(model(ids[:, None]).mean(), model.weight)
+                total = total + part * len(ids)
+            model.weight.grad = total / len(own := torch.cat(seen))
+            average()
+            gaps.append(model.weight.grad.item() / torch.cat(gang.all_gather(own)).mean().item() - 1)
+        return max(map(abs, gaps))
+
+    assert dl.train(fit, dl.range(11), workers=2, name=f"kept-{way}", checkpoint_every=3).values[0] < 1e-5

@@ -150,7 +150,7 @@ def test_a_whole_graph_reads_the_gangs_numbers():
         import torch
 
         def numbers(epoch, x):
-            told = gang.rank, gang.size, gang.step, gang.generation, gang.batch_rows, epoch.number
+            told = gang.rank, gang.size, gang.step, gang.generation, gang.batch_rows, epoch.index
             return torch.cat([x + each for each in told])
 
         compiled, seen = torch.compile(numbers, fullgraph=True, backend="eager"), []

@@ -130,7 +130,8 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
 def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
     """The loop may add these results to the parameters' gradients."""
     pairs = [pair for pair in zip(inputs, results, strict=False) if _is_plain(*pair)]
-    if not (pairs and weights.begin_backward() and (timeline.begin_backward(weights) or _debts)):
+    checks = ((id(each), partial(_was_added, each, _norm(each.grad))) for each, _ in pairs)
+    if not (pairs and weights.begin_backward(checks) and (timeline.begin_backward(weights) or _debts)):
         return
     for parameter, result in pairs:
         debt = vars(parameter).get(DEBT)
@@ -146,6 +147,10 @@ def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable
                 result.detach().clone(),
                 timeline.factor,
             )
+
+
+def _was_added(parameter: Tensor, norm: float) -> bool:
+    return _norm(parameter.grad) not in (0, norm)
 
 
 def _are_full(parts: list[Any]) -> bool:
