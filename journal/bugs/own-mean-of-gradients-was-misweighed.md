@@ -10,4 +10,4 @@
 
 **What is left.** A loop that adds its batches' gradients in a variable without weighing them by rows gives a short batch the wrong weight. Drumline sees only the final tensor, which could as well be the right mean.
 
-**Test.** `test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows`.
+**Test.** `test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows`. What is left is expected to fail in `tests/training/test_open_trainer_bugs.py`.

@@ -255,3 +255,58 @@ def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
         return max(map(abs, gaps))
 
     assert dl.train(fit, dl.range(11), workers=2, name=f"kept-{way}", checkpoint_every=3).values[0] < 1e-5
+
+
+@pytest.mark.parametrize("way", ["detached", "attached", "vmap", "vjp", "of the rows"])
+def test_gradients_of_torch_func_have_their_batches_weights_also_after_a_restart(way):
+    def fit(gang, name):
+        import torch
+        from torch import func
+
+        from drumline.torch import average_gradients
+
+        model, wanted, gaps = torch.nn.Linear(6, 2), 0, []
+        optimiser = torch.optim.SGD(model.parameters(), 0.1)
+
+        def loss(weights, x):
+            return func.functional_call(model, weights, x).square().mean()
+
+        for epoch in gang.epochs(3):
+            for batch in epoch.batches(4):
+                if name:
+                    crash_once_saved(gang, name, 2)
+                x = (torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(6)).sin()
+                rows = torch.cat(gang.all_gather(x))
+                wanted += model(rows).detach().T @ rows / len(rows)
+                add_gradients(model, way, loss, x)
+                if gang.step % 3 == 2:
+                    average_gradients(gang, model)
+                    gaps.append((model.weight.grad - wanted).abs().max().item())
+                    optimiser.step()
+                    optimiser.zero_grad()
+                    wanted = 0
+        return gaps
+
+    def add_gradients(model, way, loss, x):
+        import torch
+        from torch import func
+
+        weights = {k: each if way == "attached" else each.detach() for k, each in model.named_parameters()}
+        if way == "of the rows":
+            func.grad(loss, 1)(weights, x)
+            return model(x).square().mean().backward()
+        if way == "vmap":
+            parts = {k: v.mean(0) for k, v in func.vmap(func.grad(loss), (None, 0))(weights, x).items()}
+        elif way == "vjp":
+            parts = func.vjp(loss, weights, x)[1](torch.ones(()))[0]
+        else:
+            parts = func.grad(loss)(weights, x)
+        for key, each in model.named_parameters():
+            each.grad = parts[key].detach() + (0 if each.grad is None else each.grad)
+
+    def run(name):
+        return dl.train(lambda gang: fit(gang, name), dl.range(13), workers=2, checkpoint_every=2, name=name)
+
+    result = run(f"func-{way[:2]}")
+    assert max(result.values[0]) < 1e-5
+    assert (result.generations, result.values) == (2, run(None).values)

@@ -17,6 +17,7 @@ from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from drumline.torch.graphs import Graph, timeline
+from drumline.torch.transforms import unwrapped
 from drumline.training.member.loop.gradient_weights import DEBT, GradientWeights, Scales, Weight
 
 # Results of `autograd.grad` are kept until the loop adds them. Those past a parameter's limit are summed.
@@ -62,7 +63,8 @@ def follow_backward_passes() -> None:
         inputs = tuple(inputs) if isinstance(inputs, Iterator) else inputs
         results, weights = grad(outputs, inputs, *arguments, **options), GradientWeights.of_this_member
         if weights and not _hooked:
-            _hand_out(weights, inputs if isinstance(inputs, list | tuple) else [inputs], results)
+            with torch._C._DisableFuncTorch():
+                _hand_out(weights, inputs if isinstance(inputs, list | tuple) else [inputs], results)
         return results
 
     torch.autograd.grad = _disable_dynamo(noted)
@@ -129,7 +131,7 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
 
 def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
     """The loop may add these results to the parameters' gradients."""
-    pairs = [pair for pair in zip(inputs, results, strict=False) if _is_plain(*pair)]
+    pairs = [pair for pair in map(unwrapped, inputs, results) if _is_plain(*pair)]
     checks = ((id(each), partial(_was_added, each, _norm(each.grad))) for each, _ in pairs)
     if not (pairs and weights.begin_backward(checks) and (timeline.begin_backward(weights) or _debts)):
         return
