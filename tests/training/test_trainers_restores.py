@@ -211,3 +211,21 @@ dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
 """
     shared_cluster.cli("submit", shared_cluster.write(program))
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
+
+
+@pytest.mark.parametrize("is_rebound", [True, False])
+def test_lightnings_model_follows_its_variable_of_any_name(is_rebound):
+    name = f"followed-{is_rebound}"
+
+    def fit(gang):
+        net, fitter = line(at_step=lambda _: crash_once_saved(gang, name, 2) or 0), trainer(gang, 2)
+        fitter.fit(net)
+        other = line()
+        other.slope.data.fill_(7)
+        fitter.strategy.connect(other)  # As scoring it does.
+        if is_rebound:
+            net = other
+        return net.slope.item()
+
+    result = train(fit, name=name, checkpoint_every=2)
+    assert (result.generations, dl.load_checkpoint(name).state["model"]["slope"]) == (2, result.values[0])
