@@ -40,3 +40,17 @@ def test_xgboost_can_connect_again_to_score_all_ranks_rows():
 
     own, joint = zip(*dl.train(fit, dl.range(600), workers=2).values, strict=True)
     assert (len(set(own)), len(set(joint))) == (2, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the booster is loaded from its trees alone")
+@pytest.mark.parametrize("library", ["lightgbm", "xgboost"])
+def test_the_returned_booster_has_its_best_score(library):
+    def fit(gang):
+        ids = 1.0 * gang.share()["id"]
+        rows, held = (
+            (lgb.Dataset if library == "lightgbm" else xgb.DMatrix)(ids[:, None], ids) for _ in "ab"
+        )
+        booster = train_with(library, gang, {}, 3, rows, {"held": held}, early_stopping_rounds=2)
+        return getattr(booster, "best_score", None)
+
+    assert dl.train(fit, dl.range(100), workers=1).values[0]

@@ -156,7 +156,7 @@ def test_a_whole_graph_reads_the_gangs_numbers():
         compiled, seen = torch.compile(numbers, fullgraph=True, backend="eager"), []
         for epoch in gang.epochs(2):
             for _ in epoch.batches(3):
-                seen.append(compiled(epoch, torch.zeros(1)).tolist())  # noqa: PERF401
+                seen.append(compiled(epoch, torch.zeros(1)).tolist())
         return seen
 
     assert dl.train(fit, dl.range(6), workers=2).values[1] == [[1, 2, 0, 0, 3, 0], [1, 2, 1, 0, 3, 1]]
