@@ -146,7 +146,6 @@ def averaging(folder, name, exists, make, crashes=True):
 
 MARKERS = {
     "a file": (os.path.isfile, Path.touch),
-    "a folder": (Path.is_dir, os.mkdir),
     "a native result": (lambda path: os.access(path, os.R_OK), lambda path: pl.select(1).write_parquet(path)),
 }
 
@@ -216,6 +215,40 @@ def test_a_write_that_answers_is_a_read(tmp_path, name):
 
     with pytest.raises(dl.GangFailedError, match="reads back"):
         train(fit, name, 1)
+
+
+def test_a_library_may_get_its_ids_back_and_set_up_may_count_its_changes(tmp_path):
+    def fit(gang):
+        import sqlalchemy
+
+        database = sqlite3.connect(tmp_path / "db", isolation_level=None)
+        assert database.execute("create table if not exists log (step)").rowcount
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "ids", 4, at=6)
+                database.execute("insert into log values (?)", [gang.step])
+                with sqlalchemy.create_engine(f"sqlite:///{tmp_path}/db").begin() as other:
+                    other.exec_driver_sql("insert into log values (0) returning rowid").all()
+
+    pytest.importorskip("sqlalchemy")
+    assert train(fit, "ids", 1).generations == 2
+
+
+def test_a_folder_or_a_logs_header_is_no_marker(tmp_path):
+    def fit(gang):
+        reports = 0
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "plots", 4, at=6)
+                if gang.step == 5:
+                    os.path.exists(tmp_path / "plots") or os.mkdir(tmp_path / "plots")
+                    header = "" if os.path.exists(tmp_path / "log") else "step\n"
+                    with open(tmp_path / "log", "a") as log:
+                        log.write(f"{header}5\n")
+                    reports += not gang.generation  # As a branch on the clock may.
+        return reports
+
+    assert train(fit, "plots", 1).generations == 2
 
 
 def test_a_row_of_progress_may_be_updated_again(tmp_path):

@@ -11,12 +11,12 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 
 def fit(gang, add, max_steps):
-    count, steps = 0, np.zeros(1, int)
+    count, steps = 0, np.full(1, 0.5)
     gang.track(steps=steps)
     for epoch in gang.epochs(3, max_steps=max_steps):
         for batch in epoch.batches(10):
             count, steps = count + add(gang, batch["id"]), steps + 1
-    return count, steps[0]
+    return count, int(steps[0])
 
 
 def resized(name, add, before, after, stop, changed=()):
@@ -62,16 +62,17 @@ def longer(fit, name, changed=(), **options):
     return train(partial(fit, epochs=2), workers=1, resume=True, changed=["workers", *changed]).values[0]
 
 
-def test_a_tracked_count_of_validation_rows_is_refused():
+@pytest.mark.parametrize("zero", [0, np.zeros(1)], ids=["number", "array"])
+def test_a_tracked_count_of_validation_rows_is_refused(zero):
     def fit(gang, epochs):
-        gang.track(counts=(counts := {"rows": 0}))
+        gang.track(counts=(counts := {"rows": zero}))
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
                 pass
             counts["rows"] += sum(len(batch["id"]) for batch in gang.validation(10))
 
     with pytest.raises(dl.ResumeError, match=r"'counts\.rows'"):
-        longer(fit, "held out", validation=dl.range(14))
+        longer(fit, f"held out {zero}", validation=dl.range(14))
 
 
 class Decay:

@@ -35,7 +35,9 @@ def train(fit, name, workers, data=None, own=(), **options):
     """`own` names the variables that may differ by rank."""
     rows = data or dl.range(ROWS, blocks=7)
     if options.get("resume"):
-        options.setdefault("changed", ["workers", "batch_size", "schedule", "stop", "at_step", *own])
+        options.setdefault(
+            "changed", ["workers", "batch_size", "schedule", "stop", "at_step", "seen", "w", "weights", *own]
+        )
     return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
 
 
@@ -230,7 +232,7 @@ def test_values_that_the_epoch_computed_from_the_size_take_the_new_one(workers, 
 
     stopped(make(SimpleNamespace(stop=7, size=10)), name := request.node.name, 2)
     resumed = make(SimpleNamespace(stop=None, size=size))
-    assert train(resumed, name, workers, resume=True, own=["seen"]).values[0] == (1 / workers, count, 0, 0)
+    assert train(resumed, name, workers, resume=True).values[0] == (1 / workers, count, 0, 0)
 
 
 def test_an_edited_constant_reaches_the_function_that_runs_the_saved_epoch():

@@ -65,7 +65,7 @@ def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
 
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=7), name, before)
-    result = train(fit, name, after, resume=True, own=["best", "log", "steps", "weights"])
+    result = train(fit, name, after, resume=True, own=["best", "log", "steps"])
     first_epoch = -(-ROWS // (40 * before))
     assert result.values[0] == (first_epoch, list(range(result.steps)))
 

@@ -29,6 +29,8 @@ def watch_databases(
         before_read = on_connect(_path_in(database), sys._getframe(1))
         if before_read and len(arguments) < 6:  # A statement that set-up has cached would not be asked about.
             options["cached_statements"] = 0
+        if before_read and len(arguments) < 5:
+            options.setdefault("factory", _counting_class(sqlite, before_read))
         connection = connect(database, *arguments, **options)
         if before_read:
             _watch_statements(sqlite, connection, before_read)
@@ -45,7 +47,7 @@ def watch_databases(
 
 
 def _watch_statements(sqlite: Any, connection: Any, before_read: BeforeRead) -> None:
-    """What a write reads reaches the loop only through `RETURNING` or a count of the changed rows."""
+    """What a write reads reaches the loop through `RETURNING`. A library uses that for its own ids."""
     kinds = sqlite.SQLITE_SELECT, sqlite.SQLITE_INSERT, sqlite.SQLITE_UPDATE, sqlite.SQLITE_DELETE
     kind = 0  # Of the statement.
 
@@ -53,23 +55,41 @@ def _watch_statements(sqlite: Any, connection: Any, before_read: BeforeRead) -> 
         nonlocal kind
         kind = action if action in kinds else kind
         is_query = (kind, action) == (sqlite.SQLITE_SELECT, sqlite.SQLITE_READ)
-        is_counted = action in kinds[1:] and _counts_changes(sys._getframe().f_back)
-        if (is_query or is_counted) and not table.startswith("sqlite_"):
+        if is_query and not table.startswith("sqlite_"):
             before_read()
         return sqlite.SQLITE_OK
 
     def before_statement(text: str) -> None:
-        if re.search(r"\breturning\b", re.sub("'[^']*'", "", text), re.IGNORECASE):
+        if re.search(r"\breturning\b", re.sub("'[^']*'", "", text), re.IGNORECASE) and _is_by_user():
             before_read()
 
     connection.set_authorizer(authorise)
     connection.set_trace_callback(before_statement)
 
 
-def _counts_changes(frame: FrameType | None) -> bool:
-    while frame and not is_users(frame.f_globals.get("__name__")):
+def _counting_class(sqlite: Any, before_read: BeforeRead) -> type:
+    """Of a connection for which the user's look at `rowcount` is a read."""
+
+    def rowcount(cursor: Any) -> Any:
+        if _is_by_user():
+            before_read()
+        return sqlite.Cursor.rowcount.__get__(cursor)
+
+    counting = type("Cursor", (sqlite.Cursor,), {"rowcount": property(rowcount), "__module__": "sqlite3"})
+    methods = {
+        "__module__": "sqlite3",
+        "cursor": lambda self, factory=counting: sqlite.Connection.cursor(self, factory),
+        "execute": lambda self, *arguments: self.cursor().execute(*arguments),
+        "executemany": lambda self, *arguments: self.cursor().executemany(*arguments),
+    }
+    return type("Connection", (sqlite.Connection,), methods)
+
+
+def _is_by_user() -> bool:
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals is globals():
         frame = frame.f_back
-    return bool(frame and {"rowcount", "total_changes"}.intersection(frame.f_code.co_names))
+    return bool(frame and is_users(frame.f_globals.get("__name__")))
 
 
 def _is_inside(code: object, frame: FrameType | None) -> bool:

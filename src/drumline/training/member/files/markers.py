@@ -40,7 +40,7 @@ class Markers:
         self._tested: set[str] = set()  # A file that the loop waits for costs only one look.
         self._missed: dict[str, Marks] = {}  # The variables, as this place found no such file.
         self._found: dict[str, list[int]] = {}  # Of those that it found, the marks that must not stay.
-        self.read: set[str] = set()  # In this place. Such a file is a cache, which stands for the work.
+        self.opened: set[str] = set()  # In this place. Such a file is a cache or a log, and no mere marker.
         self._affordable_at = -math.inf
 
     def watch(self, writer: str, rank: int, may_repeat: bool) -> None:
@@ -50,7 +50,7 @@ class Markers:
 
     def enter(self, place: Place | None) -> None:
         """Call before the loop's own code runs, and with None after it."""
-        self._place, self._missed, self._found, self.read = place, {}, {}, set()
+        self._place, self._missed, self._found, self.opened = place, {}, {}, set()
 
     @property
     def is_due(self) -> bool:
@@ -61,7 +61,7 @@ class Markers:
         place, missed = self._place or (), self._missed
         if self._found:
             self._check_found()
-        if made := list(filter(os.path.lexists, missed)):
+        if made := list(filter(os.path.isfile, missed)):  # A folder is mostly made to be written into.
             now = self._marks()
             for path in made:
                 changed = [mark for name, mark in missed[path].items() if now.get(name, mark) != mark]
@@ -70,9 +70,9 @@ class Markers:
                     stamps.put(path, stamps.Work(self._writer, place, marks), replaces=not self._rank)
 
     def _check_found(self) -> None:
-        read, now, of_caches = set(map(os.path.realpath, self.read)), None, set[int]()
+        opened, now, of_caches = set(map(os.path.realpath, self.opened)), None, set[int]()
         for path, marks in reversed(self._found.items()):
-            if os.path.realpath(path) in read:
+            if os.path.realpath(path) in opened:
                 of_caches.update(marks)
             elif stale := set(marks) - of_caches:
                 now = now or self._marks()

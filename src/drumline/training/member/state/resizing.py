@@ -13,7 +13,7 @@ from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states
-from drumline.training.member.carried.arrays import memory_of
+from drumline.training.member.carried.arrays import data_of, is_dense, memory_of
 from drumline.training.member.carried.kinds import Globals, kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
@@ -124,12 +124,21 @@ class Resizer:
 
 
 def _is_of_model(value: Any, tracked: set[Hashable]) -> bool:
-    """A tracked array, a tensor that is trained, or a library's object, such as an optimiser."""
+    """A tracked array of fractions, a tensor that is trained, or a library's object, such as an optimiser."""
     if kind_of(value) == "array":
-        return memory_of(value) in tracked or bool(getattr(value, "requires_grad", False) and value.is_leaf)
+        is_trained = getattr(value, "requires_grad", False) and value.is_leaf
+        return bool(is_trained or (memory_of(value) in tracked and not _may_be_counts(value)))
     module = str(type(value).__module__)
     is_plain = module.partition(".")[0] in sys.stdlib_module_names or type(value) is Globals
     return kind_of(value) == "attributes" and not (is_plain or is_users(module))
+
+
+def _may_be_counts(array: Any) -> bool:
+    is_real = str(array.dtype).removeprefix("torch.").startswith(("int", "uint", "float32", "float64"))
+    if not (is_real and is_dense(array)):
+        return False
+    numbers = np.asarray(data_of(array))
+    return bool(np.array_equal(numbers, numbers.round()))
 
 
 def _holds_numbers(value: Any) -> bool:
