@@ -69,7 +69,7 @@ def test_init_from_fills_every_generation_from_one_checkpoint_even_once_that_is_
         partial(warm, name=None),
         "tuesday",
         resume=True,
-        changed=["workers", "name", "stop", "schedule"],
+        changed=["workers", "name", "stop", "schedule", "weights"],
         workers=1,
     ).values == [(20, 20 + 16 + 8)]
 

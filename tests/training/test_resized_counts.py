@@ -65,7 +65,7 @@ def longer(fit, name, changed=(), **options):
 @pytest.mark.parametrize("zero", [0, np.zeros(1)], ids=["number", "array"])
 def test_a_tracked_count_of_validation_rows_is_refused(zero):
     def fit(gang, epochs):
-        gang.track(counts=(counts := {"rows": zero}))
+        gang.track(counts=(counts := {"rows": zero + 0}))
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
                 pass
