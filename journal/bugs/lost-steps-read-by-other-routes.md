@@ -10,7 +10,7 @@
 
 | Tried | Outcome |
 |---|---|
-| The interpreter's audit event for all connections | Not built. By CPython's source as we recall it, the event comes before a connection can take an authoriser. It serves only to count `sqlite3.Connection(path)` as a read |
+| The interpreter's audit event for all connections | It comes before a connection can take an authoriser, as a trial with Python 3.11 showed. It serves only to count `sqlite3.Connection(path)` as a read |
 | The word `rowcount` in the calling function | It missed a helper, and stopped a loop whose set-up used it. A cursor's property replaced it |
 | Any `returning` | It stopped an ORM that only logs, and gets its ids that way |
 
