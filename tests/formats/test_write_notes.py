@@ -19,8 +19,8 @@ from drumline.data.reruns.write_rules import Place, Step, WriteNote
 from drumline.runtime.reruns import places
 from drumline.runtime.reruns.children import ChildNote
 from drumline.runtime.reruns.generators import Move
-from drumline.runtime.reruns.old_left_out import LeftOutNote
 from drumline.runtime.reruns.once import OnceNote
+from drumline.runtime.reruns.own_marks import LeftOutNote
 from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.uses import Uses
@@ -98,7 +98,7 @@ NOTES_OF_0_7 = [
     OnceNote("trial", b"pickle", {}, {"random": Move("before", b"after")}, "above"),
     SnapshotNote("0123456789abcdef", 1, "42:3", 6.0, is_watched=True),
     MeansNote({"table"}),
-    LeftOutNote("/table", ["/in/b.parquet"]),
+    LeftOutNote("/table", ["/in/b.parquet"], 6.0),
     QueriesNote(5, writes=["0123456789abcdef"]),
 ]
 

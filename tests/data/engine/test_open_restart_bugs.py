@@ -5,7 +5,7 @@ import json
 import polars as pl
 import pytest
 
-from tests.data.engine.test_backfills import GROWN, arrive, rows_in
+from tests.data.engine.test_backfills import GROWN, STAGED, arrive, rows_in
 from tests.data.engine.test_replaced_writers import column
 from tests.data.engine.test_rewrites_in_a_gang import resuming
 from tests.data.engine.test_stopped_programs import retry, run
@@ -46,8 +46,21 @@ point("taken")
     assert is_refused(job) or rows_in(tmp_path) == [seen(tmp_path)["id"]]
 
 
+@open_bug("a listing by native code is not seen")
+def test_input_that_native_code_has_listed_is_not_left_out_of_an_overwrite(shared_cluster, tmp_path, table):
+    listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
+    job = run(shared_cluster, tmp_path, STAGED.format(listing, ""), "loss", "")
+    assert is_refused(job) or rows_in(tmp_path) == seen(tmp_path)["done"]
+
+
+@open_bug("the child might mark the new file as done")
+def test_a_harmless_child_may_follow_a_write_that_left_input_out(shared_cluster, tmp_path, table):
+    job = run(shared_cluster, tmp_path, STAGED.format("", "os.system('true')"), "loss", "")
+    assert not job.returncode, job.output
+
+
 @open_bug("the program might mark the new file as done")
-def test_a_run_goes_on_though_a_write_above_it_has_new_input(shared_cluster, tmp_path, table):
+def test_a_run_goes_on_though_an_append_above_it_has_new_input(shared_cluster, tmp_path, table):
     job = run(shared_cluster, tmp_path, GROWN.format("", ""), "loss", "")
     assert not job.returncode, job.output
 

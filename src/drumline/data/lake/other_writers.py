@@ -16,13 +16,13 @@ from drumline.data.lake.listing import described
 from drumline.data.lake.snapshot import Table
 from drumline.errors import ResumeError
 from drumline.runtime.on_import import on_import
-from drumline.runtime.reruns import reaching_out
+from drumline.runtime.reruns import own_marks
 from drumline.runtime.reruns.job_log import JobLog
 from drumline.runtime.session_calls import call_in_session
 from drumline.runtime.tasks.manager import watch_adders
 
 # A request may use a connection from before the read.
-_MEANS = reaching_out.REACHING_OUT | {"http.client.send": reaching_out.REACHING_OUT["socket.connect"]}
+_MEANS = own_marks.REACHING_OUT | {"http.client.send": own_marks.REACHING_OUT["socket.connect"]}
 # They reach a table from native code, which raises no event.
 _ENGINES = "pyspark", "duckdb", "pyodbc", "adbc_driver_manager", "jpype"
 
@@ -60,7 +60,7 @@ def watch_other_writers(log: JobLog, table: Table, state: str, was_watched: bool
     if state != table.state and (table.id in watch.earlier or not was_watched):
         watch.doubt = functools.partial(_refusal, table, state)
     _watch_program()
-    if means := reaching_out.running_child() or _loaded_engine():
+    if means := own_marks.running_child() or _loaded_engine():
         watch.use(means)
 
 
@@ -82,7 +82,7 @@ def _on_means(tell: Callable[[str], None]) -> None:
 
     def on_event(event: str, arguments: tuple[Any, ...]) -> None:
         # What `pyiceberg` asks of its catalog has a guard of its own.
-        if event in _MEANS and reaching_out.may_write(sys._getframe().f_back, "pyiceberg."):
+        if event in _MEANS and own_marks.may_write(sys._getframe().f_back, "pyiceberg."):
             tell_here(_MEANS[event])
 
     sys.addaudithook(on_event)

@@ -4,12 +4,15 @@ import contextlib
 import ctypes
 import functools
 import os
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import xxhash
 
+from drumline.data.io.receipts import is_within
 from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns.callers import as_noted, quick_digest
@@ -21,13 +24,15 @@ _MOST_FETCHED_BYTES = 256 << 20  # So are an attempt's new files, up to this muc
 # ext4, XFS, Btrfs, tmpfs and ZFS. A network's file system does not hear of reads from a host's cache.
 _LOCAL_KINDS = 0xEF53, 0x58465342, 0x9123683E, 0x01021994, 0x2FC12FC1
 
+_left_out: set[str] = set()  # Without links.
+
 
 def file_forms(files: Iterable[File]) -> dict[str, set[str]]:
     """By the tag of the write that left them."""
     return {tag: set(_forms(own)) for tag, own in _by_tag(files).items()}
 
 
-def _among(files: Iterable[File], forms: set[str]) -> Iterator[File]:
+def among(files: Iterable[File], forms: set[str]) -> Iterator[File]:
     for own in _by_tag(files).values():
         yield from (file for file, form in zip(own, _forms(own), strict=True) if form in forms)
 
@@ -41,7 +46,7 @@ def _by_tag(files: Iterable[File]) -> dict[str, list[File]]:
 
 def before_growth(files: list[File], forms: set[str], newest_ns: int) -> list[File]:
     """The files that had these forms, if all are as they were and others have come."""
-    for old in list(_among(files, forms)), [file for file in files if file.modified_ns <= newest_ns]:
+    for old in list(among(files, forms)), [file for file in files if file.modified_ns <= newest_ns]:
         if len(old) < len(files) and set().union(*file_forms(old).values()) == forms:
             return old
     return []
@@ -91,12 +96,12 @@ def seen_by_program(left_out: Iterable[str], read: Iterable[str]) -> str:
     return ""
 
 
-def seen_error(path: str) -> ResumeError:
+def listed_error(path: str) -> ResumeError:
     return ResumeError(
         f"the program was started again, and its unfinished run began before {path} came. The program has "
-        "now listed that file or passed it to a write, and might mark it as done. Nothing was written. List "
-        'the input as in files = dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To '
-        "go on from the checkpoint now, move the new files away until a retry has ended"
+        "now listed that file, and might mark it as done. Nothing was written. List the input as in files = "
+        'dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To go on from the checkpoint '
+        "now, move the new files away until a retry has ended"
     )
 
 
@@ -119,3 +124,34 @@ def were_never_read(paths: Iterable[str]) -> bool:
 def _is_on_local_disk(fd: int) -> bool:
     status = (ctypes.c_ulong * 32)()  # A `struct statfs` begins with the kind.
     return ctypes.CDLL(None).fstatfs(fd, status) == 0 and status[0] in _LOCAL_KINDS
+
+
+def keep_unread(listed: Iterable[File], paths: set[str]) -> list[str]:
+    """The program can no longer delete or move those that a write leaves out, until another reads them."""
+    if _left_out:
+        _left_out.difference_update(map(_real, paths))
+    if unread := [file.path for file in listed if file.path not in paths]:
+        _left_out.update(map(_real, unread))
+        _watch_removals()
+    return unread
+
+
+def _real(path: str) -> str:
+    folder, name = os.path.split(os.path.abspath(path))
+    return os.path.join(os.path.realpath(folder), name)
+
+
+@functools.cache
+def _watch_removals() -> None:
+    sys.addaudithook(_on_event)
+
+
+def _on_event(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in ("os.remove", "os.rename", "shutil.rmtree") and _left_out:
+        gone = _real(os.fsdecode(arguments[0]))
+        if path := next((each for each in tuple(_left_out) if is_within(each, gone)), None):
+            raise ResumeError(
+                f"the program was started again, and is about to delete or move {path}. Its write_parquet "
+                "had been made with other files, so these rows may not be written. It was left in "
+                "place. Choose the input in dl.once, and mark only those files as done"
+            )

@@ -32,7 +32,7 @@ from drumline.data.reruns.write_rules import (
 )
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
-from drumline.runtime.reruns import clock
+from drumline.runtime.reruns import clock, own_marks
 from drumline.runtime.reruns.early_opens import check_unread
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
@@ -113,6 +113,13 @@ class Ledger:
             self._log.add_written(note.folder)
         if self._log.is_kept:
             self._log.note(*self._history.notes[tag])
+
+    def leave_out(
+        self, table: str, names: list[str], written: set[str], are_gone: Callable[[], bool] | None
+    ) -> None:
+        if self._log.is_kept:
+            with self._lock:
+                own_marks.note_left_out(self._log, table, names, written, are_gone)
 
     def has_writes_of(self, run: int) -> bool:
         with self._lock:

@@ -8,7 +8,7 @@ import functools
 import os
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -65,26 +65,17 @@ class Queries:
         self._kept = [note for _, note in log.notes(QueriesNote) if note.run in log.unfinished]
         readings = (each for note in self._kept for query in note.queries for each in query.readings)
         inherit(each.text for each in readings if each.seconds == FRESH)
-        self._written: set[str] = set()  # New files that a write was asked to read. None leaves any out.
         self._repeats: Counter[tuple[object, ...]] = Counter()
         self._made: dict[tuple[object, ...], KeptQuery] = {}  # Oldest first.
         self._marks = {digest: marks for note in self._kept for digest, marks in note.marks.items()}
 
-    def settle(self, plan: Plan, replaces: Callable[[str], bool] | None = None) -> Plan:
-        """The plan to run, with its files fixed. One that is made more often than before sees the present.
-
-        A write says which files it `replaces`.
-        """
+    def settle(self, plan: Plan) -> Plan:
+        """The plan to run, with its files fixed. One that is made more often than before sees the present."""
         now = _described(plan)
         self._log.queries_begun += 1
         for kept, earlier in self._earlier(plan, now):
             self._repeats[_key(kept)] += 1
-            if self._repeats[_key(kept)] > kept.count:
-                continue
-            if replaces:
-                new = (path for source in fixed_sources(walk(earlier)) for path in source.left_out)
-                self._written.update(path for path in new if not replaces(path))
-            if self._may_use(kept, earlier):
+            if self._repeats[_key(kept)] <= kept.count and self._may_use(kept, earlier):
                 self.remember(earlier)
                 return earlier
         self.remember(fixed := with_fixed_files(plan))
@@ -98,11 +89,10 @@ class Queries:
     def _may_use(self, kept: KeptQuery, earlier: Plan) -> bool:
         """Not if the program has seen a file that it leaves out. A retry then reads the present ones."""
         for source in fixed_sources(walk(earlier)):
-            path = min(self._written.intersection(source.left_out), default="")
-            if path := path or arrivals.seen_by_program(source.left_out, (e.path for e in source.files())):
+            if path := arrivals.seen_by_program(source.left_out, (each.path for each in source.files())):
                 if kept.interval.end < last_end():
                     return False
-                raise arrivals.seen_error(path)
+                raise arrivals.listed_error(path)
         return True
 
     def remember(self, plan: Plan) -> None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import secrets
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import Any
 
@@ -135,12 +135,41 @@ def _is_unread(folder: Folder) -> bool:
 
 
 def _pinned(log: JobLog, plan: Plan, folder: Folder) -> Pinned:
-    """With all its present files. An unfinished run may need those of an equal scratch folder."""
+    """With an earlier attempt's listing, if an unfinished run needs that and no file would be lost by it."""
     if not log.is_kept:
         return pin(with_fixed_files(plan))
-    settled = pin(queries_of(log).settle(plan, folder.replaces))
-    has_unread = log.earlier and any(_unread(listings_of(settled), folder))
-    return pin(with_fixed_files(plan)) if has_unread else settled
+    settled = pin(queries_of(log).settle(plan))
+    if not log.earlier:
+        return settled
+    present = settled
+    if log.unfinished:
+        with contextlib.suppress(InputError):  # A path with today's date may have no files yet.
+            present = pin(with_fixed_files(plan))
+    if any(_unread(listings_of(settled), folder)):
+        settled = present = pin(with_fixed_files(plan))
+    _leave_out(log.session, plan, folder, _files_of(present), _files_of(settled))
+    return settled
+
+
+def _leave_out(
+    session: Session, plan: Plan, folder: Folder, listed: Iterable[File], read: Iterable[File]
+) -> None:
+    def are_gone() -> bool:
+        with contextlib.suppress(InputError):
+            return not remote <= {file.path for file in _files_of(pin(with_fixed_files(plan)))}
+        return True
+
+    written = {file.path for file in read}
+    unread = arrivals.keep_unread(listed, written)
+    if seen := arrivals.seen_by_program(unread, written):
+        raise arrivals.listed_error(seen)
+    remote = {path for path in unread if not path.startswith("/")}
+    test = are_gone if remote and not in_worker() else None
+    ask(session, Ledger.leave_out, folder.name, unread, written, test)
+    if unread:
+        session.print(
+            "stderr", f"write_parquet: {folder.name} leaves out files that came after its first write"
+        )
 
 
 def _files_of(pinned: Pinned) -> Iterator[File]:

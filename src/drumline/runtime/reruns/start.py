@@ -14,9 +14,8 @@ from drumline.runtime.reruns.draws import record_draws
 from drumline.runtime.reruns.early_opens import watch_replaced_tables
 from drumline.runtime.reruns.generators import seed_all
 from drumline.runtime.reruns.glances import watch_program
-from drumline.runtime.reruns.old_left_out import check_nothing_was_left_out
 from drumline.runtime.reruns.opened_folders import watch_written_folders
-from drumline.runtime.reruns.reaching_out import watch_children
+from drumline.runtime.reruns.own_marks import watch_marks
 from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
 from drumline.runtime.reruns.tries import note_last_end
 
@@ -47,8 +46,7 @@ if __name__ == "__main__":
     record_draws()
     note_last_end()
     watch_program()
-    watch_children()
-    checks_at_end.add(check_nothing_was_left_out)
+    watch_marks()
     try:
         run_as_main(sys.argv[0])
     except SystemExit as ending:
