@@ -151,3 +151,13 @@ names = [dl.train(fit, workers=1, seed=seed).values[0] for seed in range(3)]
 lose_machine(), answer(*names)
 """
     assert answer_of(cluster, program) == ["version_0", "version_1", "version_2"]
+
+
+def test_counted_rounds_with_names_of_their_own_may_list_the_programs_folder(cluster):
+    program = """
+for seed in range(2):
+    dl.train(lambda gang: len(os.listdir(top)), workers=1, seed=seed, name=f"seed-{seed}")
+    (top / f"summary {seed}").touch()
+lose_machine(), answer(dl.load_checkpoint("seed-0").run)
+"""
+    assert answer_of(cluster, program) == ["r1"]

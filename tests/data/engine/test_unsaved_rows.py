@@ -27,7 +27,20 @@ def test_rows_of_a_deleted_file_are_not_lost_in_silence(shared_cluster, tmp_path
     assert job.returncode and "Put it back" in job.output and not (tmp_path / "out").exists(), job.output
 
 
+def test_nor_are_those_of_a_table_that_another_job_wrote(shared_cluster, tmp_path):
+    for name in "a", "b":
+        shared_cluster.run(f"import drumline as dl; dl.range(1).write_parquet('{tmp_path}/in/{name}')")
+    program = """import shutil
+rows = read("in/*/*.parquet").materialize()
+shutil.rmtree(HERE / "in/a", ignore_errors=True), point("taken"), write(rows, "out")"""
+    assert "Put it back" in run(shared_cluster, tmp_path, program, "loss", "taken").output
+
+
 SOUND = {
+    "a file with the time in its name": """export = HERE / f"export-{time.time_ns()}.csv"
+pl.DataFrame(dict(v=[1, 2])).write_csv(export)
+rows = dl.read_csv(export).materialize()
+export.unlink(), point("taken"), write(rows, "out")""",
     "a new file": f"is_first('began') or pl.DataFrame(dict(v=[3])).write_parquet(HERE / 'in/c.parquet')\n"
     f"rows = {HELD}; point('taken'); write(rows.filter(c('v') < 3), 'out')",
     "a scratch copy": """import shutil, tempfile

@@ -1,14 +1,17 @@
 """Materialized rows end with their program, which may have deleted their files before it saved them."""
 
 import functools
+import itertools
 
 from msgspec import Struct
 
 from drumline.data.logical.pinning import Pinned
 from drumline.data.reruns.callers import current_caller, listings_of, s3_of
-from drumline.data.reruns.read_files import ReadFiles
+from drumline.data.reruns.ledger import ledger_of
+from drumline.data.reruns.read_files import MOST_MARKS, ReadFiles
 from drumline.data.reruns.write_rules import Place, WriteNote
 from drumline.errors import ResumeError
+from drumline.runtime.reruns import fresh
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.session import Session
@@ -35,7 +38,9 @@ def hold(session: Session, pinned: Pinned) -> None:
                 f"{', '.join(old.read.folders[:3])} is gone, though no write or run had ended since. Put it "
                 "back, unless its rows may go, and retry. Delete input only once its rows are saved"
             )
-    if (read := ReadFiles.lasting(files)).marks:
+    has_written = ledger_of(log).has_written
+    lasting = (each for each in files if not (has_written(each.path) or fresh.is_new(each.path)))
+    if (read := ReadFiles.of(list(itertools.islice(lasting, MOST_MARKS)))).marks:
         log.note(_index_of(log, place.lines), HeldNote(place, log.new_index(), last_end(), read))
 
 

@@ -21,7 +21,7 @@ from drumline.runtime.reruns.file_watcher import MOST_FILES
 from drumline.runtime.reruns.files import changed_at, entries_of
 from drumline.runtime.reruns.uses import is_sent
 
-_MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
+MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
 _SAMPLED_FOLDERS, _SAMPLED_FILES = 8, 16
 _NAME_BYTES, _MARK_BYTES = 8, 14
 
@@ -46,7 +46,7 @@ class ReadFiles(Struct, frozen=True, array_like=True):
             top = "".join(f"{names[0]}/" for names in itertools.takewhile(lambda e: len(set(e)) == 1, levels))
             folders = [] if top in ("", "/", SCHEME) else [top]
         marks, newest_ns = _marks(files), max((each.modified_ns for each in files), default=0)
-        return cls(folders, b"".join(sorted(marks)) * (len(marks) <= _MOST_MARKS), _digest(marks), newest_ns)
+        return cls(folders, b"".join(sorted(marks)) * (len(marks) <= MOST_MARKS), _digest(marks), newest_ns)
 
     @classmethod
     def beside(cls, table: str) -> "ReadFiles":
@@ -59,7 +59,7 @@ class ReadFiles(Struct, frozen=True, array_like=True):
     def lasting(cls, files: Sequence[File]) -> "ReadFiles":
         """The first few thousand, without those that the job names anew each time that it makes them."""
         named = [each for each in files if not is_part(each.path)]
-        return cls.of([each for each in named[:_MOST_MARKS] if not any(draws.drawn_in(each.path))])
+        return cls.of([each for each in named[:MOST_MARKS] if not any(draws.drawn_in(each.path))])
 
     def fate(self, listed: Sequence[File], s3: Storage | None = None) -> Fate:
         """A file that is not among the `listed`, and cannot be looked for, counts as gone."""

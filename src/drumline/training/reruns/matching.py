@@ -241,9 +241,17 @@ class Matcher:
         if has_ended and stored.precedes_retry and is_unsure:
             self.reason = "it may have read something that has changed"
             return False
-        if has_ended and self._here.place and self._here.place.is_counted:
+        if has_ended and self._here.place and self._here.place.is_counted and not self._has_own_name():
             self._check_marks(stored)
         return True
+
+    def _has_own_name(self) -> bool:
+        """Whether the function's rounds are known to have a name each."""
+        code, runs = self._call.parts.code, self._runs.earlier
+        names = [
+            each.call.name for each in runs if isinstance(each.note, CallNote) and each.note.code == code
+        ]
+        return len(set(names)) == len(names) > 1
 
     def _check_marks(self, stored: Stored) -> None:
         """A function may find its round by the names that the program has since added or removed."""
