@@ -175,8 +175,6 @@ class RunRecord(Record):
     restored: Restored | None = None
     # Why its last generation is over. Only after a loss does the next one go before other gangs.
     ended_by: Literal["loss", "yield", "retry"] = "loss"
-    # Its checkpoint is deleted when its job is forgotten: it has no name, and no other job has asked for it.
-    goes_with_job: bool = False
     is_unconfirmed: bool = False  # Two machines are not yet known to have noted `saved`.
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
     withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.
