@@ -1,6 +1,7 @@
 """The program's record of the job's writes. Workers reach it through `ask`, so all have the same rules."""
 
 import functools
+import os
 import threading
 from collections.abc import Callable, Iterable
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
@@ -11,7 +12,7 @@ from drumline.data.io.receipts import GangMark, Receipt, is_within
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns import write_inputs
-from drumline.data.reruns.callers import Caller, InputFiles, Reads
+from drumline.data.reruns.callers import Caller, InputFiles, Reads, current_caller
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
 from drumline.data.reruns.harm import Harm
@@ -128,6 +129,24 @@ class Ledger:
     def rewritten_input(self, run: int, index: int) -> str:
         with self._lock:
             return self._remote.rewritten(run, index)
+
+    def undone_writes_of(self, run: int) -> list[WriteNote]:
+        with self._lock:
+            return self._history.undone(run, current_caller())
+
+    def has_appended_to(self, path: str) -> bool:
+        """Whether that file of a write has given way to a later write's, which are made from its rows."""
+        if not self.has_written(path) or os.path.exists(path):
+            return False
+        with self._lock:
+            notes, old = self._history.notes, self._history.notes[tag_in(path)][1]
+            tags = self.own_tags(
+                tag_in(name) for _, _, names in os.walk(old.folder) for name in names if is_part(f"/{name}")
+            )
+            heirs = (notes[tag][1] for tag in tags - {old.tag})
+            return any(
+                is_within(os.path.realpath(path), e.folder) and old in self._history.origins(e) for e in heirs
+            )
 
     def has_written(self, path: str) -> bool:
         return is_part(path) and tag_in(path) in self._history.notes
