@@ -1,4 +1,4 @@
-"""Open bugs: a reset, or a gang's start, costs more than time."""
+"""An open bug: a gang's start costs more than time."""
 
 from tests.runtime.test_variables import open_bug
 
