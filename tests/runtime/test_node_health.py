@@ -121,7 +121,7 @@ def test_one_side_of_a_split_network_is_shunned_at_once():
     assert len(health.avoided) == 25
 
 
-async def test_failed_reads_across_a_split_get_one_side_shunned_within_half_a_minute(monkeypatch):
+def test_failed_reads_across_a_split_get_one_side_shunned_within_half_a_minute(monkeypatch):
     side, health, clock = NODES[:25], NodeHealth(), Mock()
     monkeypatch.setattr(absences, "time", clock)
 
@@ -139,5 +139,5 @@ async def test_failed_reads_across_a_split_get_one_side_shunned_within_half_a_mi
         for reader, source in zip(NODES, NODES[::-1], strict=True):
             reads.blame(reader, source)
         while searches:
-            await searches.pop()
+            asyncio.run(searches.pop())
     assert health.avoided == set(side)

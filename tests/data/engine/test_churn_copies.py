@@ -79,8 +79,7 @@ def test_a_query_ends_or_fails_though_no_machine_outlasts_one_of_its_tasks(make_
     for loss in range(20):
         wait_for(lambda at=loss: program.output.count("works on") > at or program.returncode is not None)
         if program.returncode is not None:
-            print(program.output)
             return
-        cluster.kill(node := program.output.rpartition("works on")[2].split()[0])
+        cluster.kill(program.output.rpartition("works on")[2].split()[0])
         cluster.up()
     raise AssertionError("it still runs")

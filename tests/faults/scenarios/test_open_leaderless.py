@@ -9,11 +9,18 @@ from tests.faults.checkers import PARTIAL_HOLD_S
 from tests.faults.hosts import CLIENT
 from tests.runtime.test_variables import open_bug
 from tests.support.machines import EACH_NODE_A_MACHINE
-from tests.support.waiting import wait_for
+from tests.support.waiting import PATIENCE_S, wait_for
+
+
+@pytest.fixture
+def own_machines(make_hosts):
+    hosts = make_hosts(nodes=4, slots=1, up=False)
+    hosts.env |= {"PYTHONPATH": str(hosts.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
+    return hosts.up()
 
 
 @open_bug("it looks as if the leader's side had no power")
-def test_members_on_the_larger_side_of_a_split_end_in_time(make_hosts):
+def test_members_on_the_larger_side_of_a_split_end_in_time(own_machines):
     source = """
         import time, drumline as dl
 
@@ -24,9 +31,7 @@ def test_members_on_the_larger_side_of_a_split_end_in_time(make_hosts):
 
         dl.train(fit, workers=4)
     """
-    hosts = make_hosts(nodes=4, slots=1, up=False)
-    hosts.env |= {"PYTHONPATH": str(hosts.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
-    hosts.up().start(source).wait_for_output("trains")
+    (hosts := own_machines).start(source).wait_for_output("trains")
 
     def pid_on_n0(status):
         return next(
@@ -69,3 +74,24 @@ def test_a_query_that_loses_a_node_ends_while_no_controller_leads(make_cluster, 
     cluster.kill("n0")
     (cluster.work / "go").touch()
     wait_for(lambda: "rows: 8" in program.stdout, "the query's end")
+
+
+@open_bug("its node cannot tell that from being cut off itself")
+def test_an_actor_outlives_the_loss_of_the_leader_with_most_machines(own_machines):
+    source = """
+        import os, time, drumline as dl
+        from drumline.runtime.context import current_worker
+
+        @dl.remote
+        class Resident:
+            def place(self):
+                return current_worker().node.id, os.getpid()
+
+        print(*dl.get((resident := Resident.remote()).place.remote()), "lives", flush=True)
+        time.sleep(600)
+    """
+    node, pid, _ = own_machines.start(source).wait_for_output("lives").stdout.split()
+    actor = psutil.Process(int(pid))
+    for other in set(own_machines.machines) - {node}:
+        own_machines.cut_off(other)
+    assert not psutil.wait_procs([actor], PATIENCE_S)[0]
