@@ -50,7 +50,7 @@ def test_the_returned_booster_has_its_best_score(library):
         rows, held = (
             (lgb.Dataset if library == "lightgbm" else xgb.DMatrix)(ids[:, None], ids) for _ in "ab"
         )
-        booster = train_with(library, gang, {}, 3, rows, {"held": held}, early_stopping_rounds=2)
+        booster = train_with(library, gang, {}, 3, rows, {"held": held}, patience=2)
         return getattr(booster, "best_score", None)
 
     assert dl.train(fit, dl.range(100), workers=1).values[0]
