@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import struct
 import types
 
 import numpy as np
@@ -79,6 +80,19 @@ def test_a_bare_mapping_may_take_results_and_be_closed(path):
 
     assert (result := train(fit, "bare results")).generations == 2
     assert path.read_bytes().endswith(bytes([0] + [7] * result.steps))
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="a call that gets it may read it")
+def test_a_bare_mapping_may_be_packed_into(path):
+    def fit(gang):
+        with open(path, "r+b") as file:
+            cells = mmap.mmap(file.fileno(), 0)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "packed", 4, at=6)
+                struct.pack_into("q", cells, 0, gang.step)
+
+    train(fit, "packed")
 
 
 def store(holder, ids, value):
