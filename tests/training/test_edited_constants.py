@@ -213,7 +213,7 @@ def test_a_list_that_set_up_reloads_is_not_doubled():
     assert resumed(fit, "reloaded", (2, []), (3, [0, 1]))[0] == [0, 1, 2]
 
 
-def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow():
+def test_a_single_ranks_state_that_is_reset_before_it_is_read_stays_right_once_named():
     torch = pytest.importorskip("torch")
 
     def fit(gang, epochs):

@@ -160,6 +160,12 @@ def test_a_run_is_refused_until_such_a_marker_is_deleted(tmp_path, name):
     assert train(fit, name, resume=True, changed=["crashes"]).values == [12, 12]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a folder is mostly made to be written into")
+def test_a_folder_does_not_skip_such_work(tmp_path):
+    with contextlib.suppress(dl.GangFailedError):
+        assert train(averaging(tmp_path, "folder", Path.is_dir, os.mkdir), "folder").values == [12, 12]
+
+
 def test_a_marker_of_saved_work_or_of_another_run_is_the_programs_own_affair(tmp_path):
     def fit(gang, name):
         begun = []

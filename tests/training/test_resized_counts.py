@@ -1,5 +1,6 @@
 """A resume with other workers goes on with no count or schedule that has not been named."""
 
+import contextlib
 from functools import partial
 
 import numpy as np
@@ -73,6 +74,29 @@ def test_a_tracked_count_of_validation_rows_is_refused(zero):
 
     with pytest.raises(dl.ResumeError, match=r"'counts\.rows'"):
         longer(fit, f"held out {zero}", validation=dl.range(14))
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="by value, it may be each rank's own")
+def test_a_count_of_all_ranks_rows_needs_no_naming():
+    def add(gang, ids):
+        return gang.all_reduce(np.array([len(ids)])).item()
+
+    assert resized("unnamed", add, 2, 3, 9).values[0][0] == 3 * 126
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the model's weights")
+def test_one_workers_tracked_sum_of_fractions_is_not_doubled():
+    def fit(gang, epochs):
+        gang.track(total=(total := np.zeros(1)))
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                total += batch["id"].sum() / 4
+        return gang.all_reduce(total.copy()).item()
+
+    train = partial(dl.train, data=dl.range(100), name="fractions")
+    train(partial(fit, epochs=1), workers=1)
+    with contextlib.suppress(dl.ResumeError):
+        assert train(partial(fit, epochs=2), workers=2, resume=True, changed=["workers"]).values[0] == 2475
 
 
 class Decay:

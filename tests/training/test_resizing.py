@@ -111,7 +111,7 @@ def with_scratch(name, stop):
     return fit
 
 
-def test_scratch_values_and_generators_are_no_obstacle():
+def test_named_scratch_values_go_on_and_generators_get_new_seeds():
     stopped(with_scratch("scratch", 4), "scratch", 2)
     values = train(
         with_scratch("scratch", None), "scratch", 4, resume=True, own=["cache", "gradient", "first", "draws"]

@@ -16,7 +16,7 @@ from tests.training.test_resizing import ROWS, stop_once_saved, stopped, train
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
+def test_a_running_loss_a_timer_and_the_best_model_go_on_once_named(capsys):
     torch = pytest.importorskip("torch")
     from drumline.torch import average_gradients
 
@@ -48,7 +48,7 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
 
 
 @pytest.mark.parametrize(("before", "after"), [(2, 1), (3, 2), (2, 4)])
-def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
+def test_what_only_rank_0_keeps_goes_on_once_named(before, after, request):
     def fit(gang, name, stop=None):
         weights, best, log = np.zeros(2, int), None, []
         for epoch in gang.epochs(2):

@@ -34,6 +34,7 @@ MOST_SHOWN = 60
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
+_WRAPPERS = [f"builtins:function {name}" for name in ("connect", "stat", "lstat", "access", "readlink")]
 _IMMUTABLE = ("value", "link", "fixed")
 
 
@@ -130,14 +131,9 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
         pair = queue.popleft()
         one = None if pair.first is None else first.nodes[pair.first]
         other = None if pair.now is None else now.nodes[pair.now]
-        if any(each and each.kind == "exempt" for each in (one, other)):
+        if any(each and each.kind == "exempt" for each in (one, other)) or _is_wrapped(one, other):
             continue
-        if (
-            pair.first is None
-            or pair.now is None
-            or not (one and other)
-            or _class_of(one) != _class_of(other)
-        ):
+        if pair.first is None or pair.now is None or not (one and other) or one.cls != other.cls:
             differing.append(pair)
             continue
         if one.kind not in _IMMUTABLE:
@@ -156,9 +152,10 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
     return differing, partners
 
 
-def _class_of(node: Node) -> str:
-    """A start may have wrapped a library's native function, as a restart does `sqlite3.connect`."""
-    return node.cls.replace("builtins:builtin_function_or_method ", "builtins:function ")
+def _is_wrapped(*nodes: Node | None) -> bool:
+    """Only some starts wrap `sqlite3.connect` and the tests of paths. A native function has no name here."""
+    names = {each.cls for each in nodes if each and each.kind in ("fixed", "link")}
+    return "builtins:builtin_function_or_method" in names and not names.isdisjoint(_WRAPPERS)
 
 
 def _has_other_order(one: Node, other: Node) -> bool:
