@@ -115,6 +115,24 @@ def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
     assert found == [1, 2]
 
 
+@open_bug("an append cannot be made again")
+def test_a_retry_does_not_keep_an_append_of_a_servers_old_data(night):
+    with xmlrpc.server.SimpleXMLRPCServer(("127.0.0.1", 0)) as server:
+        server.register_instance(rates := [1])
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        program = f"""import xmlrpc.client
+rate = lambda: xmlrpc.client.ServerProxy("http://127.0.0.1:{server.server_address[1]}").copy()[-1]
+(out := top / "out").exists() or pl.select(v=0).write_parquet(out / "old.parquet", mkdir=True)
+new = dl.range(1).map_batches(lambda _: pl.select(v=rate()), schema=dict(v=pl.Int32))
+dl.concat([dl.read_parquet(out), new]).write_parquet(out, overwrite=True)
+answer(dl.read_parquet(out).collect()["v"].sum())
+"""
+        night(or_refusal(program)), rates.append(2)
+        [found, *_] = night(or_refusal(program))
+        server.shutdown()
+    assert found in (2, "refused")
+
+
 @open_bug("only local files are guarded")
 def test_a_trial_deletes_nothing_on_a_server(cluster):
     scores = []
