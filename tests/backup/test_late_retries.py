@@ -31,6 +31,10 @@ def night(cluster, number, *options):
 def rebuilt(make_cluster, cluster, backup):
     if list(backup.glob("runs/r3.*")):
         wait_for(lambda: not list(backup.glob("runs/r1.*")), "the first model to leave the backup")
+    return from_backup(make_cluster, cluster, backup)
+
+
+def from_backup(make_cluster, cluster, backup):
     cluster.cli("down")
     new = make_cluster(up=False)
     new.dir.mkdir(mode=0o700, exist_ok=True)

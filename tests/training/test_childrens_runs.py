@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.backup.test_late_retries import rebuilt
+from tests.backup.test_late_retries import from_backup
 from tests.support.waiting import wait_for
 
 PROGRAM = """
@@ -56,7 +56,7 @@ def test_a_child_is_refused_just_if_it_loads_an_earlier_attempts_run(make_cluste
     c = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
     c.cli("submit", program := c.write(PROGRAM.replace(WARM_START, FORMS[form])), "--", "first")
     assert c.cli("submit", "--key=week", "--env=FAIL=after", program, check=False).returncode == 1
-    c = rebuilt(make_cluster, c, tmp_path / "backup") if "rebuilt" in form else c
+    c = from_backup(make_cluster, c, tmp_path / "backup") if "rebuilt" in form else c
     retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check="first stage" in form)
     assert ("might start from that result" in retry.output) == ("first stage" not in form)
 

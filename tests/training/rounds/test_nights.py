@@ -155,7 +155,7 @@ def test_a_night_is_right_or_refused(shared_cluster, tmp_path, seed):
             break
         assert kept != ALL_KEYS
         if not re.search("ResumeError|^no input$", job.output, re.MULTILINE):
-            # Polars itself fails on a recorded listing whose files the program has deleted.
-            assert "files" in kept and READS[1] in night and MARKS[1] in marks
-            assert not (tmp_path / "in/1.parquet").exists()
-            assert re.search("^FileNotFoundError: .*/in/1.parquet", job.output, re.MULTILINE)
+            # No reader can open a recorded listing whose files the program has deleted.
+            assert "files" in kept and MARKS[1] in marks and not (tmp_path / "in/1.parquet").exists()
+            error = "FileNotFoundError" if READS[1] in night else "drumline.errors.InputError"
+            assert re.search(f"^{error}: .*/in/1.parquet", job.output, re.MULTILINE)
