@@ -4,8 +4,8 @@ from tests.runtime.test_variables import open_bug
 from tests.support.waiting import wait_for
 
 SLOW_SCAN = """
-import os, sys, time
-if "node" in sys.orig_argv and os.path.exists({slow!r}):
+import os, time
+if os.path.exists({slow!r}):
     from drumline.storage import artifact_files
 
     def scan(folder, scan=artifact_files.scan):
