@@ -35,6 +35,27 @@ def test_it_is_refused_until_it_is_closed(tmp_path, format, text, source):
     assert rows.count() == 1
 
 
+@pytest.mark.xfail(strict=True, reason="TODO")
+def test_another_jobs_submitted_program_counts(shared_cluster, tmp_path):
+    path = tmp_path / "a.csv"
+    program = f"""
+        import os, time
+        import drumline as dl
+
+        with open("{path}", "w") as file:
+            print("n", 1, sep=os.linesep, file=file, flush=True)
+            print("its own rows:", dl.read_csv(file.name).count(), flush=True)
+            while os.path.exists(file.name):
+                time.sleep(0.02)
+    """
+    job = shared_cluster.start_cli("submit", shared_cluster.write(program)).wait_for_output("its own rows: 1")
+    try:
+        with pytest.raises(dl.InputError, match="dl-program"):
+            dl.read_csv(path).count()
+    finally:
+        path.unlink(), job.wait()
+
+
 def test_another_reader_does_not_matter(tmp_path):
     with open_in_another_program(path := write(tmp_path / "a.csv", "n\n1\n"), "r"):
         assert dl.read_csv(path).count() == 1
