@@ -11,7 +11,7 @@ log lay elsewhere.
 any lease, so the writer must also show in `/proc`. The error names it, and `open_files="read"` lifts it. A writer that has added bytes since the listing was refused before.
 
 - The check comes at the read and not at the listing. So a file that is arriving stops neither a resumed run that does not use it, nor a query that skips its partition.
-- The program and the workers do not count as writers. A flushed `NamedTemporaryFile` or an actor's log is whole, and the program decides when it is read.
+- The program and the workers do not count as writers. A flushed `NamedTemporaryFile` or an actor's log is whole, and the program decides when it is read. Another job's submitted program was spared too, until an independent check (a model) showed it.
 
 It costs one more `open` for each file. Where leases are refused, each task also looks through `/proc`. An idle log that a server keeps open now needs the option.
 

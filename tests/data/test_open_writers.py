@@ -35,7 +35,6 @@ def test_it_is_refused_until_it_is_closed(tmp_path, format, text, source):
     assert rows.count() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 def test_another_jobs_submitted_program_counts(shared_cluster, tmp_path):
     path = tmp_path / "a.csv"
     program = f"""

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from tests.formats.kept import CONTROLLERS, PROGRAM, SIZE, put_back
+from tests.formats.kept import CONTROLLERS, PROGRAM, SIZE, put_back, up_with_kept_token
 from tests.training.restarting import answer_of
 
 
@@ -23,7 +23,7 @@ def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, st
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
 def test_a_half_finished_job_goes_on_with_its_runs_and_records(make_cluster, release):
-    put_back("job", release, cluster := make_cluster(**SIZE))
+    put_back("job", release, cluster := up_with_kept_token(make_cluster(up=False)))
     cluster.cli("confirm-records")
     output = cluster.cli("logs", "--follow", "j1").stdout
     assert json.loads(output.splitlines()[-1]) == [20, 3 * sum(range(250)) * 3 * 2, "r1", "r2"]

@@ -38,7 +38,7 @@ class OpenWriters:
         for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError):  # It has ended, or is another user's.
                 name = Path(f"/proc/{pid}/comm").read_text(errors="replace").strip()
-                if not name.startswith("dl-"):  # As `linux.name_process` calls ours.
+                if name == "dl-program" or not name.startswith("dl-"):  # See `linux.name_process`.
                     writers |= dict.fromkeys(_written_by(pid), f"{name} (process {pid})")
         return writers
 

@@ -179,7 +179,8 @@ def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
         return frame
     rows = pl.Series(np.arange(frame.height, dtype=np.uint32))
     kept = pl.String, pl.Binary, pl.Boolean, pl.Null, pl.Object  # None has NumPy's layout.
-    return pl.DataFrame({each.name: each if each.dtype in kept else each.gather(rows) for each in frame})
+    # Without its name, which `gather` could take for a pattern.
+    return pl.DataFrame({e.name: e if e.dtype in kept else e.alias("").gather(rows) for e in frame})
 
 
 def _rejoined(parts: Frames) -> Frames:
