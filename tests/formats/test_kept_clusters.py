@@ -25,8 +25,10 @@ def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, st
 def test_a_half_finished_job_goes_on_with_its_runs_and_records(make_cluster, release):
     put_back("job", release, cluster := up_with_kept_token(make_cluster(up=False)))
     cluster.cli("confirm-records")
-    output = cluster.cli("logs", "--follow", "j1").stdout
-    assert json.loads(output.splitlines()[-1]) == [20, 3 * sum(range(250)) * 3 * 2, "r1", "r2"]
+    done = cluster.cli("logs", "--follow", "j1")
+    assert "resumes from step 20" in done.output
+    began_at = 0 if release == "0.6.0" else 20  # From that release on, set-up's first values are saved.
+    assert json.loads(done.stdout.splitlines()[-1]) == [began_at, 3 * sum(range(250)) * 3 * 2, "r1", "r2"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release noted no writes")

@@ -246,3 +246,8 @@ def test_a_function_may_fill_a_large_array_again(connected):
     rows = dl.range(1).map_batches(fill).map_batches(lambda frame: frame.head(1))
     assert rows.collect()["v"].unique().sort().to_list() == [0, 1, 2]
     assert dl.range(1).map_batches(fill).collect()["v"].sum() == 3 * 5_000_001
+
+
+def test_a_functions_column_may_be_named_like_a_pattern(connected):
+    rows = dl.range(1).map_batches(lambda _: pl.DataFrame({"^a$": [1]}))
+    assert rows.collect().to_dicts() == [{"^a$": 1}]

@@ -28,8 +28,10 @@ _CHANGES_ROWS = re.compile(
     r"(^|;)\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
 )
 _SQL_COMMENT = re.compile(r"--[^\n]*|/\*.*?\*/", re.S)
-_MAY_REPEAT = re.compile(r"\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
-_IN_MEMORY = re.compile(r":memory:|^duckdb\.connect\(\)")
+_OWN_TABLES = re.compile(
+    r":memory:|^duckdb\.(connect\((\)|config=)|execute\(|sql\()|\bon conflict\b|\btemp(orary)?\s+table\b",
+    re.I,
+)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -255,22 +257,16 @@ class _Source:
 
     def _changes_shared_rows(self, reached: dict[ast.AST, _Scope]) -> bool:
         constants = _literals(self.tree.body)
-
-        def texts_in(nodes: Iterable[ast.AST]) -> list[str]:
-            values = (
-                each.value if type(each) is ast.Constant else constants.get(reached[each].path(each))
-                for each in nodes
-            )
-            return [each for each in values if type(each) is str]
-
-        texts = texts_in(reached)
+        values = (
+            node.value if type(node) is ast.Constant else constants.get(scope.path(node))
+            for node, scope in reached.items()
+        )
+        texts = [each for each in values if type(each) is str]
         texts += [_SQL_COMMENT.sub(" ", each) for each in texts]
-        if not any(map(_CHANGES_ROWS.search, texts)) or any(map(_MAY_REPEAT.search, texts)):
+        if not any(map(_CHANGES_ROWS.search, texts)):
             return False
-        calls = (each for each in reached if type(each) is ast.Call)
-        openers = [each for each in calls if ast.unparse(each.func) in ("sqlite3.connect", "duckdb.connect")]
-        places = [[ast.unparse(each), *texts_in(_walk([each]))] for each in openers] or [texts]
-        return not all(any(map(_IN_MEMORY.search, each)) for each in places)
+        texts += [ast.unparse(each) for each in reached if type(each) is ast.Call]
+        return not any(map(_OWN_TABLES.search, texts))
 
     def _code_of(
         self, scope: _Scope, alone: ast.If, earlier: list[ast.AST], arguments: tuple[str, ...]
