@@ -6,6 +6,8 @@
 
 **Cause.** Holders with the tracked name outrank others, and Lightning's own functions call the module `model`.
 
-**Fix.** If a variable of the caller holds the module, Lightning's variables do not count. So `fit(net)` follows `net` as `gang.track(model=net)` does in a plain loop. A function that puts another module in that variable below `fit` now saves that one.
+**Open: a fix was undone.** Commit 18b2f6da left out Lightning's variables if one of the caller's held the module. An independent check (a model) found that this broke programs that 0.6.0 runs. A loop below `fit` that reused the variable to score a baseline silently saved the untrained baseline. A quantized copy was saved with other keys, and rebinding a second variable of the module was refused. The fix also missed a module that is held in an attribute, or passed through a helper whose parameter is `model`.
 
-**Test.** `test_lightnings_model_follows_its_variable_of_any_name`.
+A reloaded best model and a baseline are both another module of the same class in the same variable, so nothing tells them apart. Saving an untrained model is worse than saving the last one.
+
+**Test.** `test_lightnings_model_follows_its_holder_of_any_name` is expected to fail, for a variable, an attribute and a helper. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what the fix broke.

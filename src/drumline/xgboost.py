@@ -307,7 +307,8 @@ class _XGBoostTrainer:
         if _can_copy_bins(matrix) and self.rows:
             bins = matrix.get_data()
             parts += bins.indptr, bins.indices, bins.data
-        order = xgb.__version__.encode() + matrix.get_label().tobytes()  # Releases differ in their bins.
+        binning = f"{xgb.__version__} {self._params.get('max_bin') or 256}"  # Each changes the bins.
+        order = binning.encode() + matrix.get_label().tobytes()
         return xxh3_64_digest(order), b"".join(xxh3_64_digest(each.tobytes()) for each in parts)
 
     def predictions(self) -> np.ndarray:

@@ -159,3 +159,16 @@ def test_a_resume_notices_any_edit_of_a_quantile_matrix(first, later):
     with pytest.raises(dl.ResumeError, match="features"):
         run(2, 1)
     assert (run(2, 0), run(3, 1, "features"), run(4, 1)) == (2, 3, 4)
+
+
+def test_another_max_bin_is_no_edit_of_the_features():
+    def run(rounds, bins, **options):
+        def fit(gang):
+            ids = gang.share()["id"]
+            dl.xgboost.connect(gang)
+            matrix = xgb.QuantileDMatrix(1.0 * ids[:, None], ids, max_bin=bins)
+            dl.xgboost.train(gang, {"max_bin": bins}, matrix, rounds)
+
+        return dl.train(fit, dl.range(100), workers=2, name="bins", **options).steps
+
+    assert (run(1, 256), run(2, 16, resume=True, changed=["max_bin"])) == (1, 2)

@@ -257,56 +257,59 @@ def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
     assert dl.train(fit, dl.range(11), workers=2, name=f"kept-{way}", checkpoint_every=3).values[0] < 1e-5
 
 
-@pytest.mark.parametrize("way", ["detached", "attached", "vmap", "vjp", "of the rows"])
-def test_gradients_of_torch_func_have_their_batches_weights_also_after_a_restart(way):
-    def fit(gang, name):
+def misweighed(*case, reason):
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    ("way", "mean", "width"),
+    [
+        ("func", "clipped", 6),
+        ("func", "running", 6),
+        ("autograd", "of batches", 6),
+        misweighed("func", "of batches", 6, reason="nothing ties such a gradient to its parameter"),
+        misweighed("autograd", "of batches", 1, reason="one number does not show how it was scaled"),
+        misweighed("autograd", "running", 6, reason="no division by the rank's rows is seen"),
+    ],
+)
+def test_a_mean_that_the_loop_makes_in_grad(way, mean, width):
+    def fit(gang):
         import torch
-        from torch import func
 
         from drumline.torch import average_gradients
 
-        model, wanted, gaps = torch.nn.Linear(6, 2), 0, []
-        optimiser = torch.optim.SGD(model.parameters(), 0.1)
+        model, rows, batches = (
+            torch.nn.ParameterList([weight := torch.nn.Parameter(torch.ones(width))]),
+            0,
+            [],
+        )
+        weight.grad = torch.zeros(width)
 
-        def loss(weights, x):
-            return func.functional_call(model, weights, x).square().mean()
+        def loss(w, x):
+            return (x @ w).mean()
 
-        for epoch in gang.epochs(3):
+        def gradient(x):
+            if way == "func":
+                return torch.func.grad(loss)(weight.detach(), x)
+            return torch.autograd.grad(loss(weight, x), weight)[0]
+
+        for epoch in gang.epochs(1):
             for batch in epoch.batches(4):
-                if name:
-                    crash_once_saved(gang, name, 2)
-                x = (torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(6)).sin()
-                rows = torch.cat(gang.all_gather(x))
-                wanted += model(rows).detach().T @ rows / len(rows)
-                add_gradients(model, way, loss, x)
-                if gang.step % 3 == 2:
-                    average_gradients(gang, model)
-                    gaps.append((model.weight.grad - wanted).abs().max().item())
-                    optimiser.step()
-                    optimiser.zero_grad()
-                    wanted = 0
-        return gaps
+                x = (
+                    torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, width + 1)
+                ).sin()
+                rows += len(x)
+                if mean == "clipped":
+                    weight.grad += torch.func.vmap(gradient)(x).clamp(-0.5, 0.5).sum(0)
+                    x = x.clamp(-0.5, 0.5)
+                elif mean == "running":
+                    weight.grad += (gradient(x) - weight.grad) * len(x) / rows
+                else:
+                    weight.grad += gradient(x)
+                batches.append(torch.cat(gang.all_gather(x)))
+        weight.grad /= {"clipped": rows, "running": 1, "of batches": len(batches)}[mean]
+        average_gradients(gang, model)
+        parts = [each.mean(0, keepdim=True) for each in batches] if mean == "of batches" else batches
+        return (weight.grad - torch.cat(parts).mean(0)).abs().max().item()
 
-    def add_gradients(model, way, loss, x):
-        import torch
-        from torch import func
-
-        weights = {k: each if way == "attached" else each.detach() for k, each in model.named_parameters()}
-        if way == "of the rows":
-            func.grad(loss, 1)(weights, x)
-            return model(x).square().mean().backward()
-        if way == "vmap":
-            parts = {k: v.mean(0) for k, v in func.vmap(func.grad(loss), (None, 0))(weights, x).items()}
-        elif way == "vjp":
-            parts = func.vjp(loss, weights, x)[1](torch.ones(()))[0]
-        else:
-            parts = func.grad(loss)(weights, x)
-        for key, each in model.named_parameters():
-            each.grad = parts[key].detach() + (0 if each.grad is None else each.grad)
-
-    def run(name):
-        return dl.train(lambda gang: fit(gang, name), dl.range(13), workers=2, checkpoint_every=2, name=name)
-
-    result = run(f"func-{way[:2]}")
-    assert max(result.values[0]) < 1e-5
-    assert (result.generations, result.values) == (2, run(None).values)
+    assert dl.train(fit, dl.range(21), workers=2, shuffle=False).values[0] < 1e-5

@@ -17,7 +17,6 @@ from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
 from drumline.torch.graphs import Graph, timeline
-from drumline.torch.transforms import unwrapped
 from drumline.training.member.loop.gradient_weights import DEBT, GradientWeights, Scales, Weight
 
 # Results of `autograd.grad` are kept until the loop adds them. Those past a parameter's limit are summed.
@@ -63,8 +62,7 @@ def follow_backward_passes() -> None:
         inputs = tuple(inputs) if isinstance(inputs, Iterator) else inputs
         results, weights = grad(outputs, inputs, *arguments, **options), GradientWeights.of_this_member
         if weights and not _hooked:
-            with torch._C._DisableFuncTorch():
-                _hand_out(weights, inputs if isinstance(inputs, list | tuple) else [inputs], results)
+            _hand_out(weights, inputs if isinstance(inputs, list | tuple) else [inputs], results)
         return results
 
     torch.autograd.grad = _disable_dynamo(noted)
@@ -131,7 +129,7 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
 
 def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
     """The loop may add these results to the parameters' gradients."""
-    pairs = [pair for pair in map(unwrapped, inputs, results) if _is_plain(*pair)]
+    pairs = [pair for pair in zip(inputs, results, strict=False) if _is_plain(*pair)]
     checks = ((id(each), partial(_was_added, each, _norm(each.grad))) for each, _ in pairs)
     if not (pairs and weights.begin_backward(checks) and (timeline.begin_backward(weights) or _debts)):
         return
@@ -197,8 +195,8 @@ def _follow(parameter: Tensor) -> float:
         return 0
     if isinstance(debt, tuple):  # As the first checkpoints of format 6 have it.
         debt = Debt(amount=debt[0], norm=debt[1], carried=None)
-    if debt.handed_out:
-        debt = _after_adding_by_hand(debt, parameter.grad)
+    earlier, debt = debt, _after_adding_by_hand(debt, parameter.grad) if debt.handed_out else debt
+    is_scaled = debt is not earlier  # Its amount then fits the gradient as it is now.
     gradient, amount, before = parameter.grad, debt.amount, debt.norm
     if gradient is None or not (now := _norm(gradient)):
         return 0
@@ -206,7 +204,7 @@ def _follow(parameter: Tensor) -> float:
         amount, before = amount.to_dense().where(gradient != 0, 0), _norm(debt.left[gradient != 0])
     ratio = now / before if 0 < before < math.inf else 0
     if ratio:
-        amount = amount if ratio == 1 or amount is None else amount * ratio
+        amount = amount if is_scaled or ratio == 1 or amount is None else amount * ratio
         vars(parameter)[DEBT] = _note(Debt(amount=amount, carried=debt.carried), gradient)
     return ratio
 

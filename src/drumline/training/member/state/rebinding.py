@@ -19,7 +19,6 @@ from drumline.training.member.state.in_place import has_state_dict, is_array, is
 
 MOST_ENTRIES = 4096  # In a container that is searched for a tracked object.
 MOST_DEPTH = 4
-OF_LIGHTNING = ("lightning.", "drumline.lightning.")
 Reader = partial[dict[Any, Any]]
 
 
@@ -27,7 +26,7 @@ class Holders:
     """The variables, attributes and entries that held an object when it was tracked."""
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
-        self.first, found = obj, _places_of(obj, name, _frames_for(obj, top))
+        self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
         self._is_in_variables = all(read.func is read_variables for read, _ in found)
@@ -89,7 +88,8 @@ class Holders:
             return value
         if not is_torch(value, "nn.Module"):
             return self.first if id(self.first) in map(id, contents(value, "attributes").values()) else value
-        if list(value._modules) in (["module"], ["_orig_mod"]) and not (value._parameters or value._buffers):
+        children = list(value._modules.keys())  # TorchScript's mapping cannot be iterated.
+        if children in (["module"], ["_orig_mod"]) and not (value._parameters or value._buffers):
             return self._unwrapped(*value._modules.values())
         own, first = ({memory_of(array) for _, array in numbers_in(each)} for each in (value, self.first))
         return self.first if own <= first else value
@@ -130,14 +130,6 @@ def _summary(obj: Any) -> object:
     if has_state_dict(obj):
         return [ArrayDigests().of(array) for _, array in numbers_in(obj)]
     return marks_below({"": obj})
-
-
-def _frames_for(obj: object, top: FrameType | None) -> list[FrameType]:
-    """Lightning's `fit` calls any module "model", which must not outrank its caller's own variable."""
-    frames = [call.frame for call in calls_below(top)]
-    own = [each for each in frames if not str(each.f_globals.get("__name__")).startswith(OF_LIGHTNING)]
-    is_held = own != frames and any(obj is value for each in own for value in read_variables(each).values())
-    return own if is_held else frames
 
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
