@@ -107,3 +107,11 @@ def test_pkl_holds_a_class_that_cannot_be_imported():
 def test_npz_keeps_the_name_of_an_empty_container(empty):
     file = np.load(export(".npz", {"seen": empty, "salt": b"a\0b"}))
     assert file["value/seen"].size == 0 and file["value/salt"].item() == b"a\0b"
+
+
+def test_npz_refuses_a_nested_time_zone():
+    def times(zone):
+        return pl.Series([0], dtype=pl.Datetime("us", zone)).reshape((1, 1))
+
+    assert np.load(export(".npz", times(None)))["value"] == np.datetime64(0, "us")
+    test_npz_refuses_what_an_array_would_change(times("Asia/Tokyo"))

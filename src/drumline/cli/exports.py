@@ -38,7 +38,7 @@ def _exact_array(value: Any) -> Any:
     ):
         raise ValueError("its labels would be lost")
     dtype = getattr(value, "dtype", getattr(value, "type", None))
-    if getattr(dtype, "time_zone", None) or getattr(dtype, "tz", None):
+    if "time_zone='" in str(dtype) or getattr(dtype, "tz", None):  # Polars names it at any depth.
         raise ValueError("its time zone would be lost")
     if type(value).__module__.startswith("polars.") and re.search("Struct|Int128", str(dtype)):
         raise ValueError(f"no array has its type, {dtype}")
