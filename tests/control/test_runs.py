@@ -195,18 +195,22 @@ def test_a_newest_run_that_saved_nothing_outlasts_its_job_until_it_is_deleted():
     assert start(bench, resume=True)[1].saved.artifact.step == 7
 
 
-@pytest.mark.parametrize("is_marked_by_0_6", [False, True])
-def test_an_unnamed_runs_checkpoint_outlasts_the_record_of_its_job(monkeypatch, is_marked_by_0_6):
+@pytest.mark.parametrize("why_kept", [None, "named", "loaded by another job", "of an earlier release"])
+def test_an_unnamed_runs_checkpoint_goes_with_the_record_of_its_job(monkeypatch, why_kept):
     monkeypatch.setattr("drumline.control.jobs.ENDED_JOBS_KEPT", 2)
-    program, run = start(bench := Bench(), None)
+    program, run = start(bench := Bench(), "model" if why_kept == "named" else None)
     program.commit(run, 1, final=True).result()
+    program.call(messages.FindCheckpoint(run.id, is_id=True))
     program.call(messages.CloseJob(program.caller, "finished"))
-    if is_marked_by_0_6:
+    if why_kept == "loaded by another job":
+        bench.program().call(messages.FindCheckpoint(run.id))
+    if why_kept == "of an earlier release":
         version, fields = msgspec.msgpack.decode(bench.records["run/r1"])
-        fields["goes_with_job"] = True
+        del fields["goes_with_job"]
         bench.restart_controller(bench.records | {"run/r1": msgspec.msgpack.encode((version, fields))})
-    for _ in range(3):
+    held = []
+    for _ in range(2):
         later = bench.program()
         later.call(messages.CloseJob(later.caller, "finished"))
-    assert any(node.copies for node in bench.nodes.values())
-    assert bench.program().call(messages.FindCheckpoint(run.id, is_id=True)).artifact.step == 1
+        held.append(any(node.copies for node in bench.nodes.values()))
+    assert held == [True, bool(why_kept)]

@@ -1,7 +1,6 @@
 """The file formats that a checkpoint's state can be exported to."""
 
 import random
-import re
 import zipfile
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterator, Mapping, Set
@@ -38,10 +37,8 @@ def _exact_array(value: Any) -> Any:
     ):
         raise ValueError("its labels would be lost")
     dtype = getattr(value, "dtype", getattr(value, "type", None))
-    if "time_zone='" in str(dtype) or getattr(dtype, "tz", None):  # Polars names it at any depth.
+    if getattr(dtype, "time_zone", None) or getattr(dtype, "tz", None):
         raise ValueError("its time zone would be lost")
-    if type(value).__module__.startswith("polars.") and re.search("Struct|Int128", str(dtype)):
-        raise ValueError(f"no array has its type, {dtype}")
     array = np.asarray(value)
     if array.dtype.kind in "fSU" and not _is_array(value):
         _check_same(value, array.tolist())
@@ -50,9 +47,7 @@ def _exact_array(value: Any) -> Any:
 
 def _is_array(value: object) -> bool:
     """NumPy's and PyTorch's have one type and no nulls, so they convert exactly."""
-    return type(value).__module__.partition(".")[0] in ("numpy", "torch") and not isinstance(
-        value, str | bytes
-    )
+    return type(value).__module__.partition(".")[0] in ("numpy", "torch")
 
 
 def _check_same(given: Any, stored: Any) -> None:
@@ -94,10 +89,8 @@ def _for_torch(value: Any, name: str) -> Any:
     match value:
         case np.ndarray() | np.void() if value.dtype.names or np.ma.is_masked(value):
             raise Error(f"{name!r} would lose its mask or its fields' names in a .pt file: export to .pkl")
-        case np.ndarray() | np.generic() if value.dtype.type in (np.longdouble, np.clongdouble):
-            raise Error(f"{name!r} has more digits than a .pt file can hold: export to .pkl")
         case np.ndarray() if value.dtype.kind in "biufc":
-            return torch.from_numpy(value.astype(value.dtype.newbyteorder("="), order="C"))
+            return torch.from_numpy(value.copy())
         case np.ndarray() | np.generic():
             return _for_torch((value.astype(str) if value.dtype.kind in "mM" else value).tolist(), name)
         case torch.Tensor() | torch.Size() | torch.dtype() | torch.device():

@@ -1,11 +1,9 @@
 """How a generation ends badly, and whether the gang starts again. No I/O."""
 
-import math
 from dataclasses import dataclass
 
 from drumline import errors
 from drumline.errors import Error, GangFailedError, TaskError
-from drumline.protocol.control_messages import NODE_RETURN_S
 from drumline.rpc.failure import Failure
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
@@ -38,7 +36,6 @@ class GenerationLostError(Exception):
     reason: str
     silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk, or one node twice.
     checkpoint_unreadable: bool = False
-    is_reset: bool = False  # A connection closed, and no process is known to have died.
 
 
 class YieldedError(GenerationLostError):
@@ -55,30 +52,23 @@ class AlreadyFinishedError(Exception):
 
 @dataclass
 class Restarts:
-    """Allows `limit` restarts in a row without a new saved checkpoint.
-
-    Resets count only once they have gone on for as long as a node may stay away.
-    """
+    """Allows `limit` restarts in a row without a new saved checkpoint."""
 
     limit: int
     in_a_row: int = 0
     pause_s: float = 0
-    first_reset_at: float = math.inf
 
     def on_saved(self) -> None:
         self.in_a_row = self.pause_s = 0
-        self.first_reset_at = math.inf
 
-    def on_lost(self, loss: GenerationLostError, now: float = 0) -> float:
+    def on_lost(self, loss: GenerationLostError) -> float:
         """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
-        if loss.is_reset:
-            self.first_reset_at = min(self.first_reset_at, now)
-        self.in_a_row += not loss.is_reset or now - self.first_reset_at > NODE_RETURN_S
-        if self.in_a_row > self.limit:
+        if self.in_a_row >= self.limit:
             raise GangFailedError(
                 f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "
                 f"checkpoint). The last time, {loss.reason}"
             ) from None
+        self.in_a_row += 1
         # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
         pause_s, self.pause_s = self.pause_s, min(2 * self.pause_s or FIRST_PAUSE_S, LONGEST_PAUSE_S)
         return pause_s
