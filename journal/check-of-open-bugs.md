@@ -16,7 +16,10 @@ These it judged to be bugs with a fix left to try, so they are known issues:
 | A young child without seccomp | The argument covers only such kernels |
 | Input that is sorted by label | A true shuffle |
 | A hung task under `step_timeout` | Counting that wait where the user asks for it |
-| [Five restarts with two readings](bugs/restart-bugs-with-two-readings.md) | Refusing them. It accepted only the second row |
+| [Five restarts with two readings](bugs/restart-bugs-with-two-readings.md) | Refusing them. That file says which are refused now |
+
+Five of these have been tried since: [a half-written file](bugs/half-written-file-is-read.md), [a lost partition](bugs/lost-folder-looks-dropped.md), [the late copy](bugs/late-s3-copy.md),
+[a table of 0.5.0](bugs/old-partitioned-table-lacks-a-file.md) and [sorted labels](bugs/many-sorted-labels-are-badly-mixed.md).
 
 It also found four tests weaker than before. `test_node_memory` lost its shuffle, the split in `test_node_health` skips the way from a failed
 read to the shunning, one case of `test_repeats` no longer reaches the check that it names, and two cases of `test_stages` lost their `dl.once`.

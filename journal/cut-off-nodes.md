@@ -19,7 +19,7 @@ Another host's refusal counts as silence, since a firewall can send it. For the 
 | End work if any peer is silent | It closes every split of up to six hosts. But the loss of a lone controller's machine, if that has a node, would end all work everywhere |
 | The leader starts nothing while most nodes are silent | A job would not survive the loss of most machines, which is promised |
 
-**What is left.** If the leader is on the smaller side, the larger side sees just what it would see had the smaller lost its power, and the leader likewise. One of the last two rows is the price of closing that. It has an expected failure, as the frozen machine has.
+**What is left.** If the leader is on the smaller side, the larger side sees just what it would see had the smaller lost its power, and the leader likewise. One of the last two rows is the price of closing that. So that side's programs run on, and its members keep slots that no leader could grant. Both have an expected failure, as the frozen machine has.
 
 **Cost.** A sound node ends its work when most controllers and half of its peers go together, and its actors are lost unless they may restart. A killed node whose socket had unread bytes closes by a reset, so its successors wait about 4 s. A new leader waits 1.1 s after it gives up on a node, where it could start at once.
 

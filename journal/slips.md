@@ -17,4 +17,4 @@ These were weighed, and not built.
 
 **Where it lies.** At first it lay beside the rows, and DuckDB's `table/*/*` failed on it. On S3 it now lies one folder deeper. On a disk such a folder would fail programs that delete a partition's files one by one. But there a partition's own folder shows whether it was dropped, so the slip lies by the receipt, with a digest of the folder's path. A valid Parquet file of no rows was also weighed: after a partition is replaced by hand, its old columns would fail other libraries.
 
-An independent check (a model) then dropped a partition and made its folder again, which passed for a loss. So the write marks each folder with an extended attribute, and a failed write removes the partition's folder that it made. Inodes would not do, since a new folder often gets the old number. A renamed partition has no slip on a disk.
+An independent check (a model) then dropped a partition and made its folder again, which passed for a loss. So the write marks each folder with an extended attribute, and a failed write removes the partition's folder that it made. Inodes would not do, since a new folder often gets the old number. The mark names its write, so it also [finds a renamed partition](bugs/renamed-partition-lost-its-files.md).

@@ -10,4 +10,6 @@
 
 **Still open.** A copy that is passed to a call such as `log.begin(generation)` may end up anywhere, so then any value that matches stays new. At first none did, and an independent check (a model) saw generation 1 overwrite generation 0's log.
 
+An experiment would need no guess: start set-up once more, and see which values follow the generation. We did not build it. With the same or the first generation, that start would overwrite a log or fail on its own folder, and with a higher one every such restart would skip a number that users see. The expected failure is in `tests/training/test_open_state_bugs.py`.
+
 **Test.** `test_only_what_was_made_from_a_copy_of_the_generation_stays_new` in `tests/training/test_what_stays_new.py`.

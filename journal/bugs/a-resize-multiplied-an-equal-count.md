@@ -10,6 +10,6 @@
 
 Refusing every number that the loop has changed would be sure. It was not chosen, since it refuses `steps += 1` and the manual's own advice to add up what `all_reduce` returns.
 
-**Still open.** An equal count that is no multiple of the training rows, such as one of validation rows, and one worker's sum that lies in an array or that the first step leaves alone. By value, neither differs from a shared number.
+It missed counts of validation rows and one worker's arrays, so [the sure rule](a-resize-guessed-which-counts-were-shared.md) replaced it after all.
 
 **Test.** `tests/training/test_resized_counts.py`.

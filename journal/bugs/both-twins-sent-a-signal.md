@@ -6,8 +6,8 @@
 
 **Cause.** The guard's filter did not ask about those calls.
 
-**Fix.** A `kill` is held like a connection, unless it is for the replica, its group or a process that it started. `io_uring_setup` fails as on a kernel without it, until the replica leads.
+**Fix.** A signal, whichever of the six calls sends it, is held like a connection, unless it is for the replica, its group or a process that it started. `io_uring_setup` fails as on a kernel without it, until the replica leads.
 
-**Still open.** `sendmsg` on an unconnected socket. Its address lies in memory that a filter cannot read, so every `sendmsg` would have to wait for the guard, including the one that hands the guard its filter. Signals sent by `sigqueue`, `tgkill` or a pidfd are not held either.
+**Still open.** `sendmsg` on an unconnected socket. Its address lies in memory that a filter cannot read, so every `sendmsg` would have to wait for the guard, including the one that hands the guard its filter.
 
 **Test.** `tests/training/test_file_guard.py`.

@@ -6,4 +6,7 @@
 
 **Fix.** The leader counts the losses since a job last finished a new task or saved a checkpoint. From three on, the job waits for "machines that stay". It is not failed, since it goes on when the churn ends. It is no faster than before.
 
-**Test.** `tests/control/test_standstill.py`.
+**Open.** That is only a message. The real attempt was [second copies under churn](../storm.md), which mended a loss every 10 s. The storm with one every 5 s has not been run since, for lack of time.
+No copy helps work that takes longer than its machine lives, such as a long task or a gang's start. Failing the job was rejected, since it ends by itself once the churn does.
+
+**Tests.** `tests/control/test_standstill.py`. The expected failure in `tests/data/engine/test_churn_copies.py` shows the simplest form, with one task.

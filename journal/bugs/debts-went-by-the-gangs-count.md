@@ -14,6 +14,6 @@ After `autograd.grad`, the next look at the parameter finds how much of its grad
 
 Two loops are refused, with what to write: summed losses whose graph allows no second pass, as under a reentrant checkpoint, and a slower module that each rank divides by its own rows.
 
-It costs a walk of the graph and two copies of the gradients in each uneven batch, now also in loops that do not accumulate. A parameter that is never zeroed, averaged or stepped keeps its debt, and every later pass then walks the graph. A debt alone does not stop a resume with other workers. Gradients that pass through neither function, as with `torch.func.grad`, cannot be tied to a parameter and still get one weight for the whole accumulation.
+It costs a walk of the graph and two copies of the gradients in each uneven batch, now also in loops that do not accumulate. A parameter that is never zeroed, averaged or stepped keeps its debt, and every later pass then walks the graph. A debt alone does not stop a resume with other workers. `torch.func` has [its own entry](torch-func-misweighed-a-short-batch.md).
 
 **Test.** `tests/training/test_torch_accumulation.py`.

@@ -7,6 +7,6 @@ later check found.
 
 **Cause.** Values were left to `np.asarray`, and classes to `pickle`.
 
-**Fix.** `.npz` and `.pt` refuse such values, and `.pkl` is written with cloudpickle.
+**Fix.** `.npz` and `.pt` refuse such values, and `.pkl` is written with cloudpickle. A third check added Polars' structs and `Int128`, NumPy's bytes and long doubles, which are refused too, and big-endian arrays, which are converted. The check's script still fails for a lone `np.bytes_`: NumPy's own pickle drops its last zeros, as its arrays do, so the checkpoint never had them.
 
 **Test.** `tests/cli/test_exports.py`.

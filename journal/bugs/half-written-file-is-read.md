@@ -7,8 +7,15 @@ log lay elsewhere.
 
 **Cause.** A file that ends at a line end has the bytes of a whole one, and a dead file those of a live one.
 
-**Fix.** None is possible from the files. The writer may be on another host, and the log anywhere. Waiting for a file to stop
-growing would only be a guess at the writer's pace. On one host a reader could see that the file is open for writing. But so is a
-whole file that was flushed, as a `NamedTemporaryFile` is, and a writer that died has closed its half.
+**Fix.** Before it reads a local text file, an executor asks the kernel for a lease, which is refused while the file has a writer. NFS may refuse
+any lease, so the writer must also show in `/proc`. The error names it, and `open_files="read"` lifts it. A writer that has added bytes since the listing was refused before.
 
-**Test.** `tests/data/test_unnoticed_damage.py`: its first two tests, which are expected failures.
+- The check comes at the read and not at the listing. So a file that is arriving stops neither a resumed run that does not use it, nor a query that skips its partition.
+- The program and the workers do not count as writers. A flushed `NamedTemporaryFile` or an actor's log is whole, and the program decides when it is read. Another job's submitted program was spared too, until an independent check (a model) showed it.
+
+It costs one more `open` for each file. Where leases are refused, each task also looks through `/proc`. An idle log that a server keeps open now needs the option.
+
+**Still open.** The kernel does not tell a reader of a writer on another host, in another container or of another user, and a writer that died has closed its half.
+Waiting for a file to stop growing would only be a guess at the writer's pace. A table's log may lie anywhere.
+
+**Test.** `tests/data/test_open_writers.py`. The first two tests of `tests/data/test_unnoticed_damage.py` are expected failures.

@@ -10,4 +10,4 @@
 and a run is refused, since training it again might start from its own result. The cost is that refusal for a run that tests for a file which
 its program then saves. Dating the end at the last recorded call would have trained such a run twice.
 
-**Test.** `tests/backup/test_late_retries.py`: `test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own`.
+**Test.** `tests/backup/test_late_retries.py`: `test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own`. The next, an expected failure, shows the cost.

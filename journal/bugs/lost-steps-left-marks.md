@@ -10,6 +10,6 @@
 
 **Tried for markers, and undone.** The commit "Hide lost steps' new files, and watch databases and any number of files" hid such files from `stat`, `access` and listings until their step had made them again. That gave the clean result in six ways of looking, on every rank. But `if not exists(mark): act(); touch(mark)` is also how a loop keeps an effect, such as an append or a mail, from being repeated. Hiding the file repeats it in silence. Over a dozen of our own tests use that form, and failed or hung. The file cannot say which of the two is meant, and a refusal would end both, and every cache. The check of repeated steps stops the run if the skipped work changed a tracked array. A design that is left to try compares all variables after a step that made a file, twice so as to pass over timings. It would also stop a loop that counts its cache's misses.
 
-**Still open.** Markers, other engines' databases, SQLite through a URI, a library or `from sqlite3 import connect`, and what native code writes in a hidden folder, which is the documented place for a cache that may be read.
+**Later fixes** cover [markers](a-lost-marker-skipped-work.md), and [more of SQLite and bare mappings](lost-steps-read-by-other-routes.md). They list what is still open.
 
 **Test.** `tests/training/test_lost_marks.py`.

@@ -17,6 +17,17 @@
 | Both, as for fewer labels | 2.32, 2.03 | 2.63, 2.24 |
 | One window, and 4,096 ranges | 1.89, 1.74 | 1.94, 1.78 |
 
-Only the last closes the gap. It holds all rows before the first step, and reads them 512 bytes at a time. And nothing in a block tells such a label from the id of a user or a trip, so every log that is grouped by one would stop streaming, and might no longer fit the stores. What is left to try is a true shuffle by the batch engine, which the user would have to ask for. A `sort` by a hash does that today.
+Only the last closes the gap. It holds all rows before the first step, and reads them 512 bytes at a time. And nothing in a block tells such a label from the id of a user or a trip, so every log that is grouped by one would stop streaming, and might no longer fit the stores.
+
+Two fixes were then built as prototypes, and run on two nodes with stores of 64 MB. One notices a column whose neighbouring rows are equal, however many values it has. The other is a true shuffle: the batch engine sorts all rows by a hash of their index. The trip log has 1.3 GB, and 20 rows for each trip's id. Each cell is one run on a busy host.
+
+| Plan | Of 4,096 labels, in the epoch's last eighth | Trip log: first step | Its epoch | Its peak on disk |
+|---|---|---|---|---|
+| Today's | 512 | 0.3 s | 3.4 s | 9 MB |
+| Noticed, with 512 ranges | 3,080 | 1.8 s | 12.9 s | 1,141 MB |
+| Noticed, with 4,096 ranges | 4,096 | 3.2 s | 74.8 s | 1,143 MB |
+| A true shuffle | 4,095 | 6.2 s | 11.0 s | 3,166 MB |
+
+Each mixes the labels, and each sends the whole trip log through the disks. That is the main job, whose rows must reach the gang in memory, and it would now fail where the disks are small. So none was kept. The true shuffle is the best of them, and a user gets it with a `sort` by a hash. A fix only for datasets that fit the stores was not built.
 
 **Test.** `tests/training/loader/test_plan.py`: `test_thousands_of_sorted_labels_are_mixed`, an expected failure.

@@ -38,4 +38,4 @@ That was not kept. It only moves the growth at which the bound is passed, it wou
 
 A function that must get a block of 200 MB whole holds 500 MB, since merging its frames takes a copy. Even without the copy, the block is larger than the bound.
 
-**Tests.** Expected failures: `tests/data/engine/test_node_memory.py`, and `test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory` in `tests/data/test_one_value.py`. `tests/faults/test_seed_91010.py` checks that seed's other promises.
+**Tests.** Expected failures: `tests/data/engine/test_node_memory.py`, and `test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory` in `tests/data/test_one_value.py`. `tests/faults/test_seed_91010.py` checks that seed's other promises, and lets a node pass the bound only by 75 MB for each of its ranks without a slot.

@@ -10,3 +10,5 @@
 A rank may rightly wait an hour for an evaluation, and nothing tells that from a hang. A first fix let it time out, which restarted such gangs until they failed. `dl.get(timeout=...)` bounds one call.
 
 **Test.** `tests/training/test_stalls.py`: `test_a_wait_for_a_task_is_named_but_never_times_out`, and the test after it.
+
+**Open.** The second of those is an expected failure. Counting the wait only where the user asks for it would take a new option that does what `dl.get(timeout=...)` does, so it was not built.

@@ -10,3 +10,6 @@
 Passing over a finished write was tried first. A check showed that a table which its producer had delivered again was then left uncleaned, and nobody can tell that from a compaction. So such a retry now needs a new key.
 
 **Test.** `test_another_programs_write_does_not_hide_a_finished_rewrite` in `tests/data/engine/test_rewrites.py`.
+
+New files were taken for the attempt's own, so a compaction during the next attempt still hid the rewrite. A folder that has been filled anew, with no
+receipt, must now have the rows that the first write found. That costs one more scan of such a folder, and a refusal if the program fills it with other rows.

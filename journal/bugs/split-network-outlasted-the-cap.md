@@ -9,4 +9,6 @@
 **Fix.** The cap is lifted once nodes have been held at it for a minute in which no task finished for the first time. The query then took 103 s, and 93 s on 16 nodes whose connections were reset.
 A cap that grows sooner was not built: for a minute, a burst of load looks the same as a split, and shunning many nodes in a burst is what made 300 machines collapse.
 
-**Test.** `test_the_cap_is_lifted_only_when_it_has_stopped_all_work_for_a_minute`, in `tests/runtime/test_node_health.py`.
+**Later.** At the cap, both ends of a failed read now probe every node. If each node is in reach of just one of them, load cannot be the cause, and the smaller side is shunned at once.
+
+**Tests.** `test_the_cap_is_lifted_only_when_it_has_stopped_all_work_for_a_minute` and those after it, in `tests/runtime/test_node_health.py`.

@@ -11,3 +11,5 @@
 **Cost.** With no fault at all, another job's gang can fail such a task, which 0.6.0 ran again. An independent check (a model) showed that, and `docs/jobs.md` now says it.
 
 **Test.** `test_a_task_without_retries_fails_when_its_revoked_worker_ends`.
+
+**Open.** A gang of equal priority could wait for such a task. That was not tried: the controller would have to know which leases run one, and a task that waits for that gang's result would then wait for ever. `tests/runtime/test_open_resets.py` has the expected failure.

@@ -10,4 +10,6 @@
 
 Numbers among the arguments, and shapes that arise within the function, are not seen there, and `fullgraph=True` forbids running uncompiled. They still end the run with that advice, now at 256 kernels.
 
-**Test.** `tests/training/test_torch_compile.py`.
+Two ways on were weighed, and neither was built. Counting numbers like shapes would stop compiling a function that ignores its number, as most ignore Lightning's `batch_idx`. Making a number dynamic after its 64th value needs every kernel dropped at a step that checkpoints record, and there was no time for that.
+
+**Test.** `tests/training/test_torch_compile.py`. What is left is expected to fail in `tests/training/test_open_trainer_bugs.py`.

@@ -12,3 +12,5 @@ Killing a process group was rejected, since workers share their node's, by which
 **Later.** A child that began after the last search was not guarded. It now [gets a signal to its group, and cannot leave that untied](../wardens.md#a-child-that-leaves-the-group).
 
 **Test.** `test_a_child_process_has_ended_before_its_successor_runs` in `tests/faults/scenarios/test_woken_writers.py`, the tests of new children beside it, and `tests/node/test_offspring.py`.
+
+**Open without seccomp.** Nothing else lets a process without special rights hold a child's `setsid`, so only the search finds it there. A faster search would narrow the gap and not close it. The last test of `test_woken_writers.py` is its expected failure.

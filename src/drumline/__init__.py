@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from drumline.runtime.api import *  # noqa: F403
     from drumline.training.api import *  # noqa: F403
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"
 
 # Lowest layer first, so that a name loads only the layers that it needs.
 _PUBLIC_MODULES = ("errors", "runtime.api", "data.api", "training.api")

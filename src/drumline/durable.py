@@ -5,6 +5,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from drumline.unwatched import unwatched
+
 
 class Versioned(Struct):
     """Decode a stored record as this first, since another version may have other fields."""
@@ -25,7 +27,8 @@ def make_folder(path: Path, mode: int = 0o700) -> None:
     if not path.is_dir():
         make_folder(path.parent, mode)
         path.mkdir(mode, exist_ok=True)
-        sync(path.parent)
+        with unwatched(path.parent) as parent:
+            sync(parent)
 
 
 def replace_file(path: Path, data: bytes) -> None:

@@ -10,7 +10,7 @@ from lightgbm.basic import _InnerPredictor
 
 from drumline.boosting import lightgbm_rows
 from drumline.boosting.lightgbm_metrics import Evaluation
-from drumline.boosting.lightgbm_network import connect
+from drumline.boosting.lightgbm_network import connect, disconnect
 from drumline.boosting.lightgbm_settings import boosting_of, by_main_name, is_on, objective_of, settle
 from drumline.boosting.own_metrics import OwnMetrics
 from drumline.boosting.ranks import SAME_VALUE, check_queries, count_rows, gathered, require_same
@@ -77,7 +77,12 @@ def train(
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
     of_trees = {name: value for name, value in settled.items() if name not in NOT_OF_TREES}
     min_delta = float(settled.get("early_stopping_min_delta", 0))
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, objective, feval, of_trees, min_delta)
+    try:
+        return boost(
+            gang, trainer, num_boost_round, early_stopping_rounds, objective, feval, of_trees, min_delta
+        )
+    finally:
+        disconnect()
 
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:
@@ -166,6 +171,9 @@ class _LightGBMTrainer:
 
     def training_sums(self) -> dict[str, np.ndarray]:
         return lightgbm_rows.sums_of(self._train_set)
+
+    def binned(self) -> None:
+        """A Dataset still has its numbers."""
 
     @property
     def rows(self) -> int:

@@ -37,9 +37,11 @@ CALLS = tuple(_X86_CALLS)
 _X86_CALLS |= {"stat": 4, "lstat": 6, "access": 21, "readlink": 89, "newfstatat": 262, "readlinkat": 267}
 _X86_CALLS |= {"faccessat": 269, "statx": 332, "faccessat2": 439}
 TESTS = tuple(_X86_CALLS)[len(CALLS) :]  # Asked about only if they go past `libc_shim`.
-_X86_CALLS |= {"io_uring_setup": 425, "kill": 62}
+_X86_CALLS |= {"io_uring_setup": 425, "kill": 62, "tkill": 200, "tgkill": 234}
+_X86_CALLS |= {"rt_sigqueueinfo": 129, "rt_tgsigqueueinfo": 297, "pidfd_send_signal": 424}
 _ARM_CALLS |= {"faccessat": 48, "readlinkat": 78, "newfstatat": 79, "statx": 291, "faccessat2": 439}
-_ARM_CALLS |= {"io_uring_setup": 425, "kill": 129}
+_ARM_CALLS |= {"io_uring_setup": 425, "kill": 129, "tkill": 130, "tgkill": 131}
+_ARM_CALLS |= {"rt_sigqueueinfo": 138, "rt_tgsigqueueinfo": 240, "pidfd_send_signal": 424}
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
 # The calls by which a process gets out of reach of the signal to its node's group.

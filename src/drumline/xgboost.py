@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import xgboost as xgb
 from xgboost.tracker import RabitTracker
+from xxhash import xxh3_64_digest
 
 from drumline.boosting import xgboost_settings
 from drumline.boosting.own_codes import check_features
@@ -39,14 +40,19 @@ SAMPLING = ("subsample", "colsample_bytree", "colsample_bylevel", "colsample_byn
 
 
 def connect(gang: Gang) -> None:
-    """Join XGBoost's communicator. `train` does so too, but a `QuantileDMatrix` needs it first."""
+    """Make XGBoost's calls collective until `train` returns. A `QuantileDMatrix` needs this first."""
     if gang.size > 1:
         _connect(gang)
 
 
+@cache
+def _open_tunnel(gang: Gang) -> Tunnel:
+    return Tunnel(gang, xgb.build_info()["libxgboost"])
+
+
 @cache  # Which also keeps the tracker alive.
 def _connect(gang: Gang) -> RabitTracker | None:
-    Tunnel(gang, xgb.build_info()["libxgboost"])
+    _open_tunnel(gang)
     tracker = None
     if gang.rank == 0:
         tracker = RabitTracker(gang.size, address_of(0), sortby="task")
@@ -55,6 +61,16 @@ def _connect(gang: Gang) -> RabitTracker | None:
     with contextlib.redirect_stdout(io.StringIO()):  # Each rank would announce itself.
         xgb.collective.init(**arguments, dmlc_task_id=f"{gang.rank:08}", dmlc_timeout=NEVER_S)
     return tracker
+
+
+def _disconnect(gang: Gang) -> None:
+    """Else any later matrix or model would wait for the other ranks, and take in their rows."""
+    tracker = _connect(gang)
+    xgb.collective.finalize()
+    gang.barrier()  # A rank that is lost meanwhile is noticed here.
+    if tracker:
+        tracker.wait_for()
+    _connect.cache_clear()
 
 
 def train(
@@ -87,7 +103,10 @@ def train(
     connect(gang)
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
-    return boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
+    booster = boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
+    if gang.size > 1:
+        _disconnect(gang)
+    return booster
 
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:
@@ -114,9 +133,13 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
 
 
+def _can_copy_bins(matrix: xgb.DMatrix) -> bool:
+    return isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS
+
+
 def _rows_at(matrix: xgb.DMatrix, indices: np.ndarray) -> Any:
     """A QuantileDMatrix gives its rows' bins, and only all at once."""
-    if isinstance(matrix, xgb.QuantileDMatrix) and matrix.num_nonmissing() <= MOST_COPIED_BINS:
+    if _can_copy_bins(matrix):
         return matrix.get_data()[indices]
     try:
         return matrix.slice(indices, allow_groups=True).get_data()
@@ -276,6 +299,17 @@ class _XGBoostTrainer:
                 features += column_sums(_rows_at(matrix, indices)) if len(indices) else 0
         labels, weights = column_sums(matrix.get_label().ravel()), column_sums(matrix.get_weight())
         return {"features": features, "labels": labels, "weights": weights}
+
+    def binned(self) -> tuple[bytes, bytes] | None:
+        if not isinstance(matrix := self._dtrain, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+            return None
+        parts = list(matrix.get_quantile_cut())
+        if _can_copy_bins(matrix) and self.rows:
+            bins = matrix.get_data()
+            parts += bins.indptr, bins.indices, bins.data
+        binning = f"{xgb.__version__} {self._params.get('max_bin') or 256}"  # Each changes the bins.
+        order = binning.encode() + matrix.get_label().tobytes()
+        return xxh3_64_digest(order), b"".join(xxh3_64_digest(each.tobytes()) for each in parts)
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))

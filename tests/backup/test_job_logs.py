@@ -110,6 +110,30 @@ def test_every_stage_and_the_model_before_them_stay_until_the_job_has_finished(c
     assert len(new.backup.steps()) == 4 and new.answer(new.send(GetRun("r2"))).saved.holders
 
 
+def test_they_stay_while_another_cluster_trains_another_name(cluster):
+    cluster.train(1)
+    program = begin(cluster)
+    for index in range(3):
+        stage(program, index, 10 + index)
+    (other := Cluster(cluster.backup)).train(20, name="other")
+    other.work(), sync(other), other.work()
+    assert [step for _, step in cluster.backup.steps()] == [1, 10, 11, 12, 20]
+    begin(last := Cluster(cluster.backup))
+    finish(last, "night"), sync(last), last.work()
+    assert [step for _, step in cluster.backup.steps()] == [11, 12, 20]
+
+
+def test_so_do_the_stages_that_its_children_trained(cluster):
+    parent = begin(cluster).caller.job
+    for step in 10, 11, 12:
+        child = cluster.program()
+        opened = child.send(OpenRun(child.caller, 0, "model", 1, 1, {}, False, parent=parent))
+        run = cluster.answer(opened)
+        child.admit(run).result(), child.commit(run, step, final=True).result(), cluster.work()
+    assert [step for _, step in cluster.backup.steps()] == [10, 11, 12]
+    assert begin(Cluster(cluster.backup)).caller.attempt == 1
+
+
 def test_a_stage_that_a_later_model_has_replaced_is_not_trained_again(cluster):
     stage(program := begin(cluster), 0, 1)
     program.call(CancelJob(program.caller.job))

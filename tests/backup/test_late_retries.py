@@ -31,6 +31,10 @@ def night(cluster, number, *options):
 def rebuilt(make_cluster, cluster, backup):
     if list(backup.glob("runs/r3.*")):
         wait_for(lambda: not list(backup.glob("runs/r1.*")), "the first model to leave the backup")
+    return from_backup(make_cluster, cluster, backup)
+
+
+def from_backup(make_cluster, cluster, backup):
     cluster.cli("down")
     new = make_cluster(up=False)
     new.dir.mkdir(mode=0o700, exist_ok=True)
@@ -102,6 +106,27 @@ def test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own(ma
             assert done.returncode == 1 and "checkpoints delete r1" in done.output
         cluster.cli("checkpoints", "delete", "r1")
     assert cluster.cli(*submit).stdout.endswith("rate 2\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows who made that file")
+def test_a_lost_job_keeps_a_run_that_looked_for_a_file_which_it_then_saved(make_cluster, tmp_path):
+    program = f"""
+        import os, pathlib, time
+        import drumline as dl
+
+        model = pathlib.Path("{tmp_path}/model")
+        [was_there] = dl.train(lambda gang: model.exists(), workers=1, name="model").values
+        model.touch()
+        print("saved", was_there, flush=True)
+        time.sleep(600 * ("HOLD" in os.environ))
+    """
+    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
+    submit = "submit", "--key=night", cluster.write(program)
+    cluster.start_cli(*submit, "--env=HOLD=1").wait_for_output("saved False")
+    retry = rebuilt(make_cluster, cluster, tmp_path / "backup").cli(*submit, check=False)
+    if retry.returncode and "Its cluster was lost" not in retry.output:
+        pytest.fail(retry.output)
+    assert retry.stdout.endswith("saved False\n")
 
 
 def test_a_run_keeps_the_time_of_its_end(make_cluster, tmp_path):

@@ -6,6 +6,7 @@ import cloudpickle
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import drumline as dl
@@ -124,7 +125,7 @@ def test_unshuffled_shares_may_differ_in_how_their_columns_relate():
     train("lightgbm", lambda rows: (rows["km"] * (1 + rows["id"].min()))[:, None], shuffle=False)
 
 
-@pytest.mark.parametrize("kind", [np.asarray, pd.Categorical])
+@pytest.mark.parametrize("kind", [np.asarray, pd.Categorical, pd.array, pd.arrays.SparseArray])
 def test_a_frames_flags_and_categories_count_among_its_features(kind):
     from drumline.boosting.lightgbm_rows import sums_of
 
@@ -132,17 +133,42 @@ def test_a_frames_flags_and_categories_count_among_its_features(kind):
     assert sums[0]["features"] != sums[1]["features"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only each feature's last bin counts")
-def test_a_resume_notices_any_edit_of_a_quantile_matrix():
-    def run(rounds, remainder):
+@pytest.mark.parametrize("start", [2**31, 2**60])
+def test_lightgbm_takes_an_arrow_tables_large_integers(start):
+    train("lightgbm", lambda rows: pa.table({"time": pa.array(rows["id"] + start, mask=rows["id"] == 7)}))
+
+
+OTHER_BINS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bins depend on the workers")
+
+
+@pytest.mark.parametrize(("first", "later"), [(1, 1), (2, 2), pytest.param(2, 1, marks=OTHER_BINS)])
+def test_a_resume_notices_any_edit_of_a_quantile_matrix(first, later):
+    def run(rounds, remainder, *changed):
         def fit(gang):
             ids = gang.share()["id"]
+            dl.xgboost.connect(gang)
             dl.xgboost.train(
                 gang, {}, xgb.QuantileDMatrix(1.0 * (ids[:, None] % 2 == remainder), ids), rounds
             )
 
-        dl.train(fit, dl.range(100), workers=1, name="flag", resume=rounds > 1)
+        resume = {"workers": later, "resume": True, "changed": [*changed, *["workers"] * (first != later)]}
+        options = resume if rounds > 1 else {"workers": first}
+        return dl.train(fit, dl.range(100), name=f"flag-{first}-{later}", **options).steps
 
     run(1, 0)
-    with pytest.raises(dl.ResumeError):
+    with pytest.raises(dl.ResumeError, match="features"):
         run(2, 1)
+    assert (run(2, 0), run(3, 1, "features"), run(4, 1)) == (2, 3, 4)
+
+
+def test_another_max_bin_is_no_edit_of_the_features():
+    def run(rounds, bins, **options):
+        def fit(gang):
+            ids = gang.share()["id"]
+            dl.xgboost.connect(gang)
+            matrix = xgb.QuantileDMatrix(1.0 * ids[:, None], ids, max_bin=bins)
+            dl.xgboost.train(gang, {"max_bin": bins}, matrix, rounds)
+
+        return dl.train(fit, dl.range(100), workers=2, name="bins", **options).steps
+
+    assert (run(1, 256), run(2, 16, resume=True, changed=["max_bin"])) == (1, 2)

@@ -64,6 +64,28 @@ def test_npz_checks_other_sequences_too(value):
     test_npz_refuses_what_an_array_would_change(value)
 
 
+@pytest.mark.parametrize(
+    ("suffix", "value"),
+    [
+        (".npz", pl.Series([{"a": 1, "b": 2}])),
+        (".npz", np.bytes_(b"salt\0")),
+        (".npz", pl.Series([2**100], dtype=pl.Int128)),
+        (".pt", np.ones(1, np.longdouble)),
+        (".pt", np.longdouble(1)),
+    ],
+    ids=["struct", "bytes", "Int128", "long doubles", "a long double"],
+)
+def test_rare_types_that_do_not_fit_are_refused(suffix, value):
+    with pytest.raises(Error, match=r"export to \.pkl"):
+        export(suffix, value)
+
+
+def test_pt_takes_an_array_of_either_byte_order():
+    import torch
+
+    assert torch.load(export(".pt", np.array([1, 2], ">i4")))["value"].tolist() == [1, 2]
+
+
 def test_npz_keeps_the_types_in_a_deque_of_pairs():
     assert np.load(export(".npz", deque([("a", 0.5)])))["value/0/1"] == 0.5
 
@@ -85,3 +107,11 @@ def test_pkl_holds_a_class_that_cannot_be_imported():
 def test_npz_keeps_the_name_of_an_empty_container(empty):
     file = np.load(export(".npz", {"seen": empty, "salt": b"a\0b"}))
     assert file["value/seen"].size == 0 and file["value/salt"].item() == b"a\0b"
+
+
+def test_npz_refuses_a_nested_time_zone():
+    def times(zone):
+        return pl.Series([0], dtype=pl.Datetime("us", zone)).reshape((1, 1))
+
+    assert np.load(export(".npz", times(None)))["value"] == np.datetime64(0, "us")
+    test_npz_refuses_what_an_array_would_change(times("Asia/Tokyo"))

@@ -345,6 +345,20 @@ def test_a_program_that_exits_with_0_on_slurms_signal_has_not_finished(make_clus
     assert c.status()["jobs"][0]["state"] == "running"
 
 
+def test_a_node_names_its_folder_at_slurms_signal_since_a_kill_may_follow(make_cluster):
+    c = make_cluster(up=False)
+    (address,) = ports.choose_addresses(1)
+    c.env |= {"DRUMLINE_TOKEN": "made up for a test", "DRUMLINE_ADDRESS": address}
+    task = {"SLURM_JOB_ID": "1", "SLURMD_NODENAME": "left", "SLURM_CPUS_ON_NODE": "1"}
+    with ports.claim([address]):
+        node = c.start_cli(
+            "slurm-node", "--scratch=.", env=task, prefix=("bash", "-c", 'exec "$@" < <(sleep 600)', "bash")
+        )
+        [folder] = wait_for(lambda: list(c.work.glob("drumline-1-*")), "the node's folder")
+        os.kill(node.pid, signal.SIGTERM)
+        wait_for(lambda: folder.name in node.stderr, "its name")
+
+
 def test_outside_an_allocation_it_says_where_it_belongs(make_cluster):
     run = make_cluster(up=False).cli("slurm", "night.py", check=False, env={"SLURM_JOB_NUM_NODES": ""})
     assert run.returncode == 1 and "sbatch" in run.stderr
@@ -356,3 +370,18 @@ def test_outside_an_allocation_it_says_where_it_belongs(make_cluster):
 def test_detach_is_refused_unless_it_is_the_programs_own(make_cluster, words, error):
     run = make_cluster(up=False).cli("slurm", *words.split(), check=False, env={"SLURM_JOB_NUM_NODES": ""})
     assert run.returncode == 1 and error in run.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node keeps the warning for its next program")
+def test_a_program_that_began_after_slurms_warning_runs_once(make_cluster):
+    c = make_cluster(up=False)
+    (address,) = ports.choose_addresses(1)
+    c.env |= {"DRUMLINE_TOKEN": "made up for a test", "DRUMLINE_ADDRESS": address}
+    task = {"SLURM_JOB_ID": "1", "SLURMD_NODENAME": "left", "SLURM_CPUS_ON_NODE": "1"}
+    with ports.claim([address]):
+        c.start_cli("controller", "--dir=c", f"--address={address}")
+        open_input = "sh", "-c", 'sleep 600 | "$@"', "sh"
+        c.start_cli("slurm-node", "--scratch=.", "--memory=32MB", env=task, prefix=open_input)
+        wait_for(lambda: not c.cli("ready", "left", check=False).returncode, "the node")
+    os.kill(c.status()["nodes"][0]["pid"], signal.SIGTERM)
+    assert c.cli("submit", c.write("print('RESULT')")).stdout.count("RESULT") == 1

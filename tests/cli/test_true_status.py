@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from drumline.cli.status import _show_members, _show_steps, last_values
 from drumline.control.archive import Archive
 from drumline.control.effects import TimePassed
 from drumline.control.schema import ProgressRecord
@@ -85,3 +86,19 @@ def test_a_pause_of_the_leader_is_recorded_as_an_outage():
     bench.feed(TimePassed(18))
     outages = [each for each in bench.send(GetEvents(0)).result() if each.silent_since]
     assert [(each.silent_since, each.time) for each in outages] == [(10, 28)]
+
+
+@pytest.mark.parametrize(("silent_s", "when"), [(None, "now"), (28, "when last heard")])
+def test_a_silent_runs_figures_are_not_called_current(capsys, silent_s, when):
+    times = SimpleNamespace(rows_s=1, work_s=1, exchange_s=1, total_s=3)
+    ranks = [SimpleNamespace(rank=0, node="n0", pid=1, recent=times)]
+    figures = {"nodes": ranks, "members": ranks, "overall": times, "recent": times}
+    gang = SimpleNamespace(name="p", silent_s=silent_s, slowest_rank=None, **figures)
+    _show_steps(gang)
+    _show_members(gang)
+    assert capsys.readouterr().out.count(when) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text has four digits and no mark")
+def test_a_rounded_figure_does_not_look_exact():
+    assert last_values(SimpleNamespace(metrics={"score": 0.99996})) != "score=1"

@@ -292,3 +292,15 @@ def test_a_confirmation_starts_no_job_whose_calls_may_be_missing():
     with pytest.raises(Error, match="another key"):
         bench.submit(key="night").result()
     bench.submit(key="another").result()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nodes count calls, and know no keys")
+def test_a_key_that_the_old_records_never_had_does_not_begin_again():
+    disk = snapshot(bench := Bench())
+    program = bench.submitted(key="night")
+    program.call(NoteCall(program.caller, 0, b"an append"))
+    listen(bench)
+    roll_back(bench, disk, bench.nodes)
+    assert confirm(bench)
+    with pytest.raises(Error):
+        bench.submit(key="night").result()

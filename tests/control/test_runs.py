@@ -195,22 +195,18 @@ def test_a_newest_run_that_saved_nothing_outlasts_its_job_until_it_is_deleted():
     assert start(bench, resume=True)[1].saved.artifact.step == 7
 
 
-@pytest.mark.parametrize("why_kept", [None, "named", "loaded by another job", "of an earlier release"])
-def test_an_unnamed_runs_checkpoint_goes_with_the_record_of_its_job(monkeypatch, why_kept):
+@pytest.mark.parametrize("is_marked_by_0_6", [False, True])
+def test_an_unnamed_runs_checkpoint_outlasts_the_record_of_its_job(monkeypatch, is_marked_by_0_6):
     monkeypatch.setattr("drumline.control.jobs.ENDED_JOBS_KEPT", 2)
-    program, run = start(bench := Bench(), "model" if why_kept == "named" else None)
+    program, run = start(bench := Bench(), None)
     program.commit(run, 1, final=True).result()
-    program.call(messages.FindCheckpoint(run.id, is_id=True))
     program.call(messages.CloseJob(program.caller, "finished"))
-    if why_kept == "loaded by another job":
-        bench.program().call(messages.FindCheckpoint(run.id))
-    if why_kept == "of an earlier release":
+    if is_marked_by_0_6:
         version, fields = msgspec.msgpack.decode(bench.records["run/r1"])
-        del fields["goes_with_job"]
+        fields["goes_with_job"] = True
         bench.restart_controller(bench.records | {"run/r1": msgspec.msgpack.encode((version, fields))})
-    held = []
-    for _ in range(2):
+    for _ in range(3):
         later = bench.program()
         later.call(messages.CloseJob(later.caller, "finished"))
-        held.append(any(node.copies for node in bench.nodes.values()))
-    assert held == [True, bool(why_kept)]
+    assert any(node.copies for node in bench.nodes.values())
+    assert bench.program().call(messages.FindCheckpoint(run.id, is_id=True)).artifact.step == 1

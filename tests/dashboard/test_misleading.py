@@ -104,3 +104,12 @@ def test_a_run_whose_program_is_silent_is_marked(served, page, answers):
     answers["status"]["gangs"][0] |= {"state": "running", "silent_s": 58}
     page.goto(served[0])
     expect(page.locator("#gangs .state")).to_have_text("silent")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end goes by the browser's clock")
+def test_a_running_runs_timeline_goes_by_the_servers_clock(served, page, answers):
+    answers["status"]["gangs"][0] |= {"state": "running", "ended_at": None}
+    page.add_init_script("Date.now = () => Date.UTC(2100, 5, 15)")
+    page.goto(f"{served[0]}#run=r1")
+    page.locator("#timeline svg").first.wait_for()
+    assert "2100-06" not in page.locator("#timeline").inner_text()

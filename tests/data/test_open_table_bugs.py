@@ -32,15 +32,19 @@ def test_pandas_reads_a_table_with_a_null_partition_key(tmp_path):
     assert len(pd.read_parquet(tmp_path)) == 3
 
 
-@is_open(pytest.fail.Exception, "its slip has the digest of the old name")
-def test_a_renamed_partition_that_has_lost_its_files_is_refused(tmp_path):
-    write_days(tmp_path, range(3))
-    next((tmp_path / "day=1").rename(tmp_path / "day=7").iterdir()).unlink()
+@is_open(pytest.fail.Exception, "its missing file may have been that of a dropped partition")
+def test_a_partitioned_table_of_0_5_0_that_has_lost_a_file_is_refused(tmp_path):
+    for index, day in {0: 1, 2: 1, 3: 3}.items():  # Of four files.
+        name = f"day={day}/part-{index:05}-0-4-7c0c28aa30433e00.parquet"
+        pl.select(id=index).write_parquet(tmp_path / name, mkdir=True)
     with pytest.raises(dl.InputError):
         dl.read_parquet(tmp_path).count()
 
 
-@is_open(AssertionError, "it is taken for a glob")
-def test_a_folder_with_a_star_is_read_alone_in_s3(s3_store):
-    s3_store.objects |= dict.fromkeys(["t*/a.csv", "t1/a.csv"], b"n\n1\n")
-    assert dl.read_csv("s3://b/t*", storage_options=s3_store.options()).count() == 1
+@is_open(dl.InputError, "the folder still has a partition's mark")
+def test_a_partition_may_be_emptied_after_a_move_to_a_hidden_folder(tmp_path):
+    rows = dl.range(3).with_columns(year=pl.col("id"), month=1)
+    rows.write_parquet(tmp_path, partition_by=["year", "month"], overwrite=True)
+    for path in list((tmp_path / "year=0").rename(tmp_path / "_old").glob("*/*.parquet")):
+        path.unlink()
+    assert dl.read_parquet(tmp_path).count() == 2

@@ -322,3 +322,26 @@ def test_a_listing_is_whole_wherever_emptied_folders_fill_its_pages(s3, short_pa
 
 def test_a_table_equals_its_model_under_short_pages(s3, short_pages, connected):
     History("s3://logs/model/t", s3.options(), seed=0).run(12)
+
+
+@pytest.mark.parametrize("key", ["tidied//t", "tidied/./t", "/tidied/t"])
+def test_a_write_to_a_name_that_the_store_tidies_is_refused_and_leaves_nothing(s3, connected, key):
+    with pytest.raises(dl.Error, match="keeps such a name as logs/tidied/t"):
+        dl.range(5).write_parquet(f"s3://logs/{key}", storage_options=s3.options())
+    assert "Contents" not in s3.client.list_objects_v2(Bucket="logs", Prefix="tidied/")
+
+
+def test_so_is_a_read_of_one_that_it_lists_under_another(s3):
+    with pytest.raises(dl.InputError, match="slash"):
+        dl.read_csv("s3://logs//many", storage_options=s3.options())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other libraries read no slips")
+def test_another_library_leaves_out_a_file_that_s3_copied_late(s3, connected):
+    options = {"storage_options": s3.options()}
+    dl.range(3, blocks=1).write_parquet("s3://logs/landed", **options)
+    [late] = s3.client.list_objects_v2(Bucket="logs", Prefix="landed/part-")["Contents"]
+    data = s3.client.get_object(Bucket="logs", Key=late["Key"])["Body"].read()
+    dl.range(5, blocks=1).write_parquet("s3://logs/landed", overwrite=True, **options)
+    s3.put(late["Key"], data)
+    assert pl.read_parquet("s3://logs/landed/*.parquet", credential_provider=None, **options).height == 5

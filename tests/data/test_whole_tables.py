@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 from datetime import datetime
 
 import duckdb
@@ -330,9 +331,53 @@ def test_the_text_none_has_a_partition_beside_that_of_nulls(tmp_path):
     assert dl.read_parquet(tmp_path).collect()["day"].to_list() == ["Mon", "None", None]
 
 
-def test_a_folder_named_like_a_glob_is_itself_in_s3_too(s3_store):
+@pytest.mark.parametrize("name", ["t[1]", "t*", "t?"])
+def test_a_folder_named_like_a_glob_is_itself_in_s3_too(s3_store, name):
     options = {"storage_options": s3_store.options()}
     dl.range(7).write_parquet("s3://b/t1", **options)
-    assert dl.read_parquet("s3://b/t[1]", **options).count() == 7
-    dl.range(3).write_parquet("s3://b/t[1]", **options)
-    assert dl.read_parquet("s3://b/t[1]", **options).count() == 3
+    assert dl.read_parquet(f"s3://b/{name}", **options).count() == 7
+    dl.range(3).write_parquet(f"s3://b/{name}", **options)
+    assert dl.read_parquet(f"s3://b/{name}", **options).count() == 3
+
+
+def test_so_is_a_file(s3_store):
+    s3_store.objects |= dict.fromkeys(["why?.csv", "why1.csv"], b"n\n1\n")
+    assert dl.read_csv("s3://b/why?.csv", storage_options=s3_store.options()).count() == 1
+
+
+@pytest.mark.parametrize("refusal", [(403, "AccessDenied"), (400, "InvalidObjectName")])
+@pytest.mark.parametrize("glob", ["t/*.csv", "t/[ab].csv"])
+def test_a_glob_is_read_though_the_store_refuses_it_as_a_name(s3_store, glob, refusal):
+    s3_store.objects |= dict.fromkeys(["t/a.csv", "t/b.csv"], b"n\n1\n")
+    s3_store.refuse = lambda request: refusal if glob in request.key else None
+    assert dl.read_csv(f"s3://b/{glob}", storage_options=s3_store.options()).count() == 2
+
+
+@pytest.mark.parametrize("keys", [["day"], ["day", "city"]])
+def test_a_renamed_partition_that_has_lost_its_files_is_refused(tmp_path, keys):
+    by_day(range(3)).with_columns(city=1).write_parquet(tmp_path, partition_by=keys)
+    renamed = (tmp_path / "day=1").rename(tmp_path / "day=7")
+    assert dl.read_parquet(tmp_path).count() == 3
+    next(renamed.rglob("*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match=r"day=7\S* has none of the files"):
+        dl.read_parquet(tmp_path)
+    shutil.rmtree(renamed)
+    assert dl.read_parquet(tmp_path).count() == 2
+
+
+def test_an_overwrite_may_empty_a_renamed_partition(tmp_path):
+    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
+    (tmp_path / "day=1").rename(tmp_path / "day=7")
+    by_day(range(3)).write_parquet(tmp_path, partition_by="day", overwrite=True)
+    shutil.rmtree(tmp_path / "day=1")
+    assert dl.read_parquet(tmp_path).count() == 2
+
+
+@pytest.mark.parametrize("source", ["day=1", "**/*.parquet"])
+def test_a_copy_without_extended_attributes_shows_a_partition_that_has_lost_its_files(tmp_path, source):
+    rows = dl.range(6).with_columns(day=pl.col("id") % 2, city=pl.col("id") % 3)
+    rows.write_parquet(tmp_path / "table", partition_by=["day", "city"])
+    subprocess.run(["cp", "-r", "table", "copy"], cwd=tmp_path, check=True)
+    next(tmp_path.glob("copy/day=1/city=1/*")).unlink()
+    with pytest.raises(dl.InputError, match="city=1 has none of the files"):
+        dl.read_parquet(tmp_path / "copy" / source)

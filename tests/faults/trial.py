@@ -96,8 +96,7 @@ class Trial:
         for path in () if self._was_violated else self.record.folder.glob("member-*"):  # They take 90 MB.
             path.unlink()
 
-    def start(self, *options):
-        self._arguments += options
+    def start(self):
         folder, disks = self.record.folder, json.dumps({id: str(disk) for id, disk in self.disks.items()})
         self._sampler.start()
         self._beside.append(self._start("onlooker", folder, self.name, disks))

@@ -132,7 +132,6 @@ def main(rows=feature_rows, fit=fit):
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--epochs", type=int, required=True)
     parser.add_argument("--checkpoint-every", type=int)
-    parser.add_argument("--max-restarts", type=int, default=10)
     parser.add_argument("--hold", action="append", default=[])
     parser.add_argument("--resume", action="store_true")
     args = parser.parse_args()
@@ -151,7 +150,6 @@ def main(rows=feature_rows, fit=fit):
             min_workers=args.min_workers,
             replicas=args.replicas,
             name=args.name,
-            max_restarts=args.max_restarts,
             checkpoint_every=args.checkpoint_every,
         )
         recorder.add(Called(job, os.getpid()))

@@ -68,9 +68,16 @@ def keep(store):
         _archive(cluster, store)
 
 
+def up_with_kept_token(cluster):
+    """From 0.6.0 on, a job's notes are sealed with it."""
+    cluster.dir.mkdir(mode=0o700, exist_ok=True)
+    (cluster.dir / "token").touch(0o600), (cluster.dir / "token").write_text("made-up-for-the-kept-job")
+    return cluster.up(**SIZE)
+
+
 def keep_job():
     with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
-        cluster.up(**SIZE)
+        up_with_kept_token(cluster)
         (cluster.work / "hold").touch()
         cluster.cli("submit", "--detach", "--key=night", shutil.copy(HERE / "job_program.py", cluster.work))
         cluster.wait_for_status(lambda status: [len(gang["saved_on"]) for gang in status["gangs"]] == [3, 3])

@@ -107,6 +107,13 @@ def test_the_metrics_that_combine_their_parts_are_remembered():
     assert (found, saved.combining_metrics) == ([("own", 1.0)], ["held-1"])
 
 
+def test_the_digests_of_bins_are_remembered():
+    """Never write this file again."""
+    data = Path(__file__).with_name("booster-state-2-binned.bin").read_bytes()
+    saved = Saved.read(unpack(*msgspec.msgpack.decode(data, type=tuple[Packed, dict[str, bytes]])), "xgboost")
+    assert (saved.binned, saved.edits_of_bins) == ([b"in order", b"its bins"], 1)
+
+
 if __name__ == "__main__":
     for each in ("xgboost", "lightgbm"):
         booster = train(each, STORED_ROUNDS, Tracker(), snapshots=(snapshots := []))

@@ -31,7 +31,7 @@ def saved(monkeypatch):
 
 def test_a_mapped_file_still_matches_its_digest(saved):
     entries = Tracker(*saved)._process_state_in(saved[0])
-    assert (entries["mapped files"], entries["rows"]) == (["cells.npy"], 30)
+    assert entries["mapped files"] == ["cells.npy"]
     assert entries["mapped contents"] == [("cells.npy", arrays.digest_of(np.full(4, 3.0)))]
 
 

@@ -15,7 +15,7 @@ from drumline.protocol.types import Artifact, Caller, NodeInfo
 STORED = Path(__file__).with_name("controller-records-2.bin")
 RECORDS = [
     schema.JobRecord("j1", "key", "nightly.py", None, release=6),
-    schema.RunRecord("r1", "j1", 0, None, 4, 1, {}, None, cause=b"pickle", fewest=2, goes_with_job=True),
+    schema.RunRecord("r1", "j1", 0, None, 4, 1, {}, None, cause=b"pickle", fewest=2),
     schema.BackupRecord(
         "place", "/backup", 5, needs_listing=True, runs_listed=3, backup_id="0123", has_moved=True
     ),

@@ -4,16 +4,20 @@ from pathlib import Path
 
 import msgspec
 
+from drumline.control.schema import JobRecord
 from drumline.data.io.receipts import GangMark, Receipt, Spread, receipt_at
 from drumline.data.io.written_names import WriteId
 from drumline.data.lake.other_writers import MeansNote
 from drumline.data.lake.states import SnapshotNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.early_reads import Answer, AnswersNote
+from drumline.data.reruns.held_rows import HeldNote
 from drumline.data.reruns.queries import QueriesNote
 from drumline.data.reruns.read_files import ReadFiles
+from drumline.data.reruns.remote_reads import RemoteReadNote
 from drumline.data.reruns.write_rules import Place, Step, WriteNote
 from drumline.runtime.reruns import places
+from drumline.runtime.reruns.children import ChildNote
 from drumline.runtime.reruns.generators import Move
 from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.own_marks import LeftOutNote
@@ -121,3 +125,19 @@ def test_the_order_of_steps_and_the_exact_round_open_whole():
     stored = Path(__file__).with_name("job-notes-0.7-order.bin").read_bytes()
     found = msgspec.msgpack.decode(stored, type=list[WriteNote | Entry | UsesNote])
     assert list(map(msgspec.structs.astuple, found)) == list(map(msgspec.structs.astuple, ORDERED_NOTES))
+
+
+CHILDRENS_NOTES = (
+    ChildNote("/table", "0123456789abcdef", "rows", 1, (20, 30), b"files"),
+    OnceNote("key", b"result", span=(1, 10, 40)),
+    RemoteReadNote(5, "s3://bucket/table"),
+    HeldNote(PLACE, 7, 6.0, ReadFiles(["/in"], b"mark", "all", 7)),
+    places.Place((), (), PLACE.round, is_counted=True),
+    JobRecord("j2", "key", "child.py", None, loaded={"r1": 0}),
+)
+
+
+def test_the_notes_of_children_and_of_held_rows_open_whole():
+    stored = Path(__file__).with_name("job-notes-0.7-children.bin").read_bytes()
+    kinds = tuple[ChildNote, OnceNote, RemoteReadNote, HeldNote, places.Place, JobRecord]
+    assert msgspec.msgpack.decode(stored, type=kinds) == CHILDRENS_NOTES

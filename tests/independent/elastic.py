@@ -54,7 +54,11 @@ def replay(step_of_row):
 connect()
 note(options.record, "attempt", run=options.run, resume=options.resume)
 sizes = {"workers": options.workers, "min_workers": options.min_workers}
-changed = ["workers", "batch_size", "stall_at"] if options.resume else []
+changed = (
+    ["workers", "batch_size", "stall_at", "schedule", "losses", "sizes", "seen", "step_of_row"]
+    if options.resume
+    else []
+)
 result = dl.train(fit, table(), name=options.run, resume=options.resume, changed=changed, **sizes)
 state = dl.load_checkpoint(options.run).state
 error = float(np.abs(state["weights"] - replay(state["step_of_row"])).max())

@@ -3,12 +3,16 @@
 import asyncio
 import random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from drumline.data.scheduler import absences
+from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.nodes import health as node_health
 from drumline.runtime.nodes.health import NodeHealth, Trouble
 from drumline.runtime.nodes.links import NodeLinks
+from drumline.runtime.nodes.shunning import Shunning
 
 NODES = [f"n{at}" for at in range(50)]
 
@@ -115,3 +119,25 @@ def test_one_side_of_a_split_network_is_shunned_at_once():
     for node in smaller_side(lambda one, other: (one in NODES[:25]) != (other in NODES[:25])):
         health.shun(Trouble(node, "", True, is_proven=True), NODES, 0)
     assert len(health.avoided) == 25
+
+
+def test_failed_reads_across_a_split_get_one_side_shunned_within_half_a_minute(monkeypatch):
+    side, health, clock = NODES[:25], NodeHealth(), Mock()
+    monkeypatch.setattr(absences, "time", clock)
+
+    async def call(node, echo):
+        if (node in side) != (echo.via in side):
+            raise ConnectionLostError
+
+    session = Mock(health=health, nodes={id: Mock(id=id, address=id) for id in NODES})
+    session.spawn, session.spawn_unchecked = lambda readmission: readmission.close(), (searches := []).append
+    session.shunning = Shunning(session, health, Mock(staying=session.nodes.values))
+    session.node_links = NodeLinks(session, health)
+    session.node_links.call = call
+    reads = absences.Absences(session, Mock(slots=len(NODES)), Mock(), Mock(), Mock())
+    for clock.monotonic.return_value in range(31):
+        for reader, source in zip(NODES, NODES[::-1], strict=True):
+            reads.blame(reader, source)
+        while searches:
+            asyncio.run(searches.pop())
+    assert health.avoided == set(side)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.runtime.test_replaced_objects import run
 from tests.runtime.test_settings_and_state import answer
 from tests.runtime.test_variables import open_bug
 
@@ -41,10 +42,10 @@ def test_a_worker_has_what_a_flag_in_a_closure_stands_for(shared_cluster, case):
 
 
 @open_bug("each worker repeats the whole set-up")
-def test_an_insert_behind_a_flag_happens_once_if_a_variable_has_its_text(shared_cluster, tmp_path):
+def test_an_insert_behind_a_flag_happens_once_if_its_text_is_computed(shared_cluster, tmp_path):
     module = f"""
 import sqlite3
-is_ready, INSERT = False, "insert into runs values (1)"
+is_ready, INSERT = False, " ".join(["insert", "into runs values (1)"])
 def ask(query):
     with sqlite3.connect("{tmp_path}/a.db") as db:
         return db.execute(query).fetchall()
@@ -62,3 +63,22 @@ def count():
 def test_a_worker_may_read_its_own_counter(shared_cluster):
     module = "__per_process__, CALLS, VERBOSE = ['CALLS'], 0, False"
     assert answer(shared_cluster, module, "m.CALLS, m.VERBOSE = 2, True", "m.CALLS") == "0\n"
+
+
+@open_bug("a worker has no import of the script that could tell it the variable's first value")
+def test_a_worker_opens_the_scripts_own_lazy_connection(shared_cluster):
+    program = """
+    import sqlite3, drumline as dl
+    db = None
+    def ask():
+        global db
+        if db is None:
+            db = sqlite3.connect(":memory:")
+        return db.execute("select 7").fetchone()[0]
+    ask()
+    try:
+        print(dl.get(dl.remote(ask).remote()))
+    except dl.PicklingError:
+        print("refused")
+    """
+    assert run(shared_cluster, program) == ["7"]

@@ -22,6 +22,21 @@ def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, h
     assert len(dl.get(results.remote())) == 1
 
 
+@pytest.mark.parametrize("source", ["json lines", "one file twice"])
+def test_so_has_one_whose_plan_does_not_show_how_small_it_is(tmp_path, source):
+    pl.select(id=pl.int_range(1_100_000)).write_parquet(tmp_path / "a.parquet")
+    pl.select(id=pl.int_range(300_000)).write_ndjson(tmp_path / "a.json")
+
+    @dl.remote
+    def results():
+        twice = pl.concat([pl.scan_parquet(tmp_path / "a.parquet")] * 2)
+        rows = pl.scan_ndjson(tmp_path / "*.json") if source == "json lines" else twice
+        query = rows.group_by(pl.col("id") % 500).agg(x=(1 / (pl.col("id") + 3)).sum()).sort("id")
+        return {tuple(query.collect()["x"]) for _ in range(5)}
+
+    assert len(dl.get(results.remote())) == 1
+
+
 def test_a_sum_over_large_files_still_streams(tmp_path):
     pl.select(id=pl.int_range(1_000_000)).write_parquet(path := tmp_path / "a.parquet")
 

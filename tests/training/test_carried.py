@@ -107,7 +107,7 @@ def test_a_resume_of_the_same_code_is_checked_each_time(connected, tmp_path):
     ("rate", "options", "is_told"),
     [
         (2, {"changed": ["rate"]}, True),
-        (1, {"workers": 1, "changed": ["workers"]}, False),
+        (1, {"workers": 1, "changed": ["workers", "schedule", "weights"]}, False),
         (1, {"deterministic": False}, False),
     ],
 )

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.backup.test_late_retries import rebuilt
+from tests.backup.test_late_retries import from_backup
+from tests.support.waiting import wait_for
 
 PROGRAM = """
     import os, subprocess, sys
@@ -44,6 +45,8 @@ FORMS = {
     "on a rebuilt cluster": WARM_START,
     "loaded by its function": 'dl.train(lambda gang: [sys.argv[1] == "first" or dl.load_checkpoint("model"), '
     'fit(gang)][1], workers=1, name="model")',
+    "loaded in another session": 'sys.argv[1] == "first" or dl.load_checkpoint("model"), dl.disconnect(), '
+    'dl.train(fit, workers=1, name="model")',
     "from its own first stage": f'dl.train(fit, workers=1, name="model", seed=1), {WARM_START}',
 }
 
@@ -53,12 +56,11 @@ def test_a_child_is_refused_just_if_it_loads_an_earlier_attempts_run(make_cluste
     c = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
     c.cli("submit", program := c.write(PROGRAM.replace(WARM_START, FORMS[form])), "--", "first")
     assert c.cli("submit", "--key=week", "--env=FAIL=after", program, check=False).returncode == 1
-    c = rebuilt(make_cluster, c, tmp_path / "backup") if "rebuilt" in form else c
+    c = from_backup(make_cluster, c, tmp_path / "backup") if "rebuilt" in form else c
     retry = c.cli("submit", "--key=week", "--env=FAIL=no", program, check="first stage" in form)
     assert ("might start from that result" in retry.output) == ("first stage" not in form)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a child is known only by its arguments")
 def test_nor_does_one_whose_arguments_differ_in_each_attempt(make_cluster):
     c = make_cluster(nodes=2, slots=1)
     program = c.write(PROGRAM.replace("__file__, night]", "__file__, night, os.urandom(4).hex()]"))
@@ -66,3 +68,20 @@ def test_nor_does_one_whose_arguments_differ_in_each_attempt(make_cluster):
     for fails in "after", "no":
         c.cli("submit", "--key=week", f"--env=FAIL={fails}", program, check=False)
     assert c.run(SHOW).stdout == "first monday tuesday\n"
+
+
+def test_nor_does_one_whose_leader_changes_after_its_load(make_cluster):
+    c = make_cluster(nodes=2, slots=1, controllers=3)
+    load = 'os.getenv("FAIL") == "no" and (dl.load_checkpoint("model"), hold())'
+    hold = f"""
+    def hold():
+        open("{c.work}/loaded", "w").close()
+        while not os.path.exists("{c.work}/go"):
+            __import__("time").sleep(0.02)
+"""
+    program = c.write(hold + PROGRAM.replace(WARM_START, f'{load}, dl.train(fit, workers=1, name="model")'))
+    assert c.cli("submit", "--key=week", "--env=FAIL=after", program, check=False).returncode == 1
+    retry = c.start_cli("submit", "--key=week", "--env=FAIL=no", program)
+    wait_for((c.work / "loaded").exists)
+    c.kill(c.leader()), (c.work / "go").touch()
+    assert "might start from that result" in retry.wait(check=False).output

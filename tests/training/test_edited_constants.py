@@ -14,11 +14,12 @@ from tests.training.programs import crash_once_saved, naming_edits
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-def resumed(fit, name, first, second, workers=(2, 2), is_edit=True):
+def resumed(fit, name, first, second, workers=(2, 2), is_edit=True, own=()):
     dl.train(lambda gang: fit(gang, *first), dl.range(120), workers=workers[0], name=name)
     options = {"workers": workers[1], "name": name, "resume": True}
     train = partial(dl.train, lambda gang: fit(gang, *second), dl.range(120), **options)
-    return (naming_edits(train, ["workers"]) if is_edit else train(changed=["workers"])).values
+    changed = ["workers", *own]
+    return (naming_edits(train, changed) if is_edit else train(changed=changed)).values
 
 
 def resumed_after_edit(fit, options):
@@ -46,7 +47,8 @@ def test_a_constant_beside_a_counter_follows_an_edit_and_the_size(tracks):
         return made, {args.steps, table["steps"], pair[1], len(log) - 1, estimator.t_ - 1}
 
     pytest.importorskip("sklearn")
-    assert resumed(fit, f"beside {tracks}", (1, 0.1), (2, 0.2), (2, 3)) == [({(0.2, 3)}, {4})] * 3
+    own = "steps", "pair", "log", "estimator"
+    assert resumed(fit, f"beside {tracks}", (1, 0.1), (2, 0.2), (2, 3), own=own) == [({(0.2, 3)}, {4})] * 3
 
 
 def test_code_below_the_loop_does_not_feed_a_resume():
@@ -120,7 +122,8 @@ def test_ranks_that_join_a_single_one_get_their_own_streams_and_constants():
         return state["rank"], [len(set(each)) for each in zip(*draws, strict=True)], weights.item()
 
     expected = [(rank, [3, 3, 3, 1], 2 * sum(range(120))) for rank in range(3)]
-    assert resumed(fit, "streams", (1,), (2,), (1, 3), is_edit=False) == expected
+    own = "step", "scratch", "weights", "draws"
+    assert resumed(fit, "streams", (1,), (2,), (1, 3), is_edit=False, own=own) == expected
 
 
 def test_a_tracked_name_follows_its_array_into_a_scalar():
@@ -210,7 +213,7 @@ def test_a_list_that_set_up_reloads_is_not_doubled():
     assert resumed(fit, "reloaded", (2, []), (3, [0, 1]))[0] == [0, 1, 2]
 
 
-def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow():
+def test_a_single_ranks_state_that_is_reset_before_it_is_read_stays_right_once_named():
     torch = pytest.importorskip("torch")
 
     def fit(gang, epochs):
@@ -224,7 +227,7 @@ def test_a_single_ranks_state_that_is_reset_before_it_is_read_lets_the_gang_grow
                 meter["total"] += int(batch["id"].sum())
         return sum(gang.all_gather(meter["total"]))
 
-    assert resumed(fit, "reset", (1,), (2,), (1, 2), is_edit=False) == [7140] * 2
+    assert resumed(fit, "reset", (1,), (2,), (1, 2), is_edit=False, own=["meter"]) == [7140] * 2
 
 
 def test_choosing_another_function_in_mid_epoch_leaves_the_first_as_it_is():

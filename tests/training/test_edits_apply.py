@@ -117,7 +117,9 @@ def test_a_tables_rate_follows_an_edit_as_a_variable_does(base, workers, decay, 
         return rates
 
     train(partial(fit, base=16, steps=2), name := request.node.name, 2)
-    rates = train(partial(fit, base=base, steps=4), name, workers, resume=True, changed=["base", "workers"])
+    rates = train(
+        partial(fit, base=base, steps=4), name, workers, resume=True, changed=["base", "workers", "rates"]
+    )
     assert rates[2] == (base / workers if decay == 1 else 2,) * 2
 
 

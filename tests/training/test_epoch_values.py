@@ -90,7 +90,8 @@ def test_each_value_is_right(seed):
     print(source)
     before, after = random.Random(seed).choice([(2, 3), (2, 1), (1, 2)])
     stopped(load(source, name, before, random.Random(-seed).choice([2, 3, 6, 7])), name, before)
-    assert train(load(source, name, after, None), name, after, resume=True).values == [set()] * after
+    own = "trainer", "decay"
+    assert train(load(source, name, after, None), name, after, resume=True, own=own).values == [set()] * after
 
 
 def test_an_optimisers_rate_takes_the_new_size_through_two_resizes_in_one_epoch():

@@ -114,6 +114,21 @@ os.kill({os.getpid()}, signal.SIGCONT)
         assert overseer.recv(4096).decode() == f"contact process {os.getpid()} with signal {signal.SIGCONT:d}"
 
 
+@pytest.mark.parametrize(
+    "send",
+    [
+        "ctypes.CDLL(None).sigqueue(pid, signal.SIGCONT, 0)",
+        "ctypes.CDLL(None).tgkill(pid, pid, signal.SIGCONT)",
+        "ctypes.CDLL(None).syscall(424, ctypes.CDLL(None).syscall(434, pid, 0), signal.SIGCONT, None, 0)",
+    ],
+    ids=["sigqueue", "tgkill", "pidfd"],
+)
+def test_so_is_one_that_another_call_sends(tmp_path, send):
+    code = f"import signal\nfor pid in os.getpid(), {os.getpid()}: {send}"
+    with guarded(tmp_path, PROGRAM, code) as (overseer, _):
+        assert overseer.recv(4096).decode() == f"contact process {os.getpid()} with signal {signal.SIGCONT:d}"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot see whether it has an address")
 def test_a_datagram_from_sendmsg_is_held(tmp_path):
     with socket.socket(type=socket.SOCK_DGRAM) as server:

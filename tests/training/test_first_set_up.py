@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -323,3 +324,37 @@ def test_tracked_state_may_hold_a_proxy_of_something_that_has_gone():
 
     assert train(fit, "proxy").values == [6, 6]
     assert dl.load_checkpoint("proxy").state["state"]["w"] == 6
+
+
+def holding_drawn_rows(make, count, name):
+    def fit(gang):
+        rows, seen = make(np.random.default_rng().random((count, 2))), set()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4)
+                seen.add(np.asarray(rows[-1:])[0, 0])
+        return len(seen)
+
+    return train(fit, name, 1).values
+
+
+@pytest.mark.parametrize("library", ["polars", "pandas"])
+def test_a_small_frame_that_set_up_drew_comes_back(library):
+    assert holding_drawn_rows(pytest.importorskip(library).DataFrame, 100, library) == [1]
+
+
+def test_a_long_list_of_pairs_that_set_up_drew_is_refused():
+    with pytest.raises(dl.ResumeError, match=r"another fit\.rows"):
+        holding_drawn_rows(lambda rows: list(map(tuple, rows.tolist())), 100_000, "pairs")
+
+
+@pytest.mark.parametrize("form", ["clone", "to_arrow"])
+def test_a_large_frame_may_be_split_anew_at_every_start(form):
+    def make(drawn):
+        rows, at = pl.select(x=pl.int_range(30_000), y=pl.int_range(30_000) / 2), int(drawn[0, 0] * 30_000)
+        parts = (
+            part.with_columns(z=pl.format("a long text of row {}", "x")) for part in (rows[:at], rows[at:])
+        )
+        return getattr(pl.concat(parts, rechunk=False), form)()
+
+    assert holding_drawn_rows(make, 1, form) == [1]

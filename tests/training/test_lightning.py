@@ -138,9 +138,9 @@ def test_a_run_goes_on_with_other_workers(connected):
     run = {"data": dl.range(ROWS), "name": "lightning-resized", "checkpoint_every": 2}
     with pytest.raises(dl.TaskError, match="stop"):
         dl.train(partial(fit, stop_at=2), workers=3, **run)
-    assert dl.train(fit, workers=1, resume=True, changed=["workers", "stop_at"], **run).values == [
-        sorted([*range(ROWS)] * 2)
-    ]
+    assert dl.train(
+        fit, workers=1, resume=True, changed=["workers", "stop_at", "ids", "schedule"], **run
+    ).values == [sorted([*range(ROWS)] * 2)]
 
 
 def test_a_callback_that_replaces_the_scheduler_is_refused(connected):

@@ -156,7 +156,9 @@ def test_another_size_gets_the_rest_of_the_rows():
         return sorted(seen)
 
     train(fit, 3, name="resized")
-    resumed = train(fit, None, name="resized", resume=True, workers=3, changed=["workers"])
+    resumed = train(
+        fit, None, name="resized", resume=True, workers=3, changed=["workers", "seen", "schedule"]
+    )
     assert resumed.values[0] == sorted([*range(100)] * 2)
 
 

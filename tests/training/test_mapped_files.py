@@ -1,6 +1,8 @@
 """A restarted loop may write to a mapped file again, but never reads what lost steps left in it."""
 
+import mmap
 import os
+import struct
 import types
 
 import numpy as np
@@ -46,6 +48,51 @@ def test_a_lost_steps_mark_does_not_skip_its_work(path, way):
 
     with pytest.raises(dl.ResumeError, match=r"fit\.marks.* mapped"):
         train(fit, way)
+
+
+def counting_in_bytes(path, name, way):
+    def fit(gang):
+        with open(path, "r+b") as file:
+            cells = mmap.mmap(file.fileno(), 0)
+        view = memoryview(cells) if way == "a view" else cells
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4, at=6)
+                cells[-1] = view[-1] + 1
+
+    return fit
+
+
+@pytest.mark.parametrize("way", ["itself", "a view"])
+def test_a_bare_mapping_is_not_read_either(path, way):
+    with pytest.raises(dl.ResumeError, match=r"the loop reads fit\..* mapped"):
+        train(counting_in_bytes(path, way, way), way)
+
+
+def test_a_bare_mapping_may_take_results_and_be_closed(path):
+    def fit(gang):
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as cells:
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    crash_once_saved(gang, "bare results", 4, at=6)
+                    cells[-1 - gang.step] = 7
+            cells.close()
+
+    assert (result := train(fit, "bare results")).generations == 2
+    assert path.read_bytes().endswith(bytes([0] + [7] * result.steps))
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="a call that gets it may read it")
+def test_a_bare_mapping_may_be_packed_into(path):
+    def fit(gang):
+        with open(path, "r+b") as file:
+            cells = mmap.mmap(file.fileno(), 0)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "packed", 4, at=6)
+                struct.pack_into("q", cells, 0, gang.step)
+
+    train(fit, "packed")
 
 
 def store(holder, ids, value):

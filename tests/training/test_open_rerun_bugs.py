@@ -31,7 +31,6 @@ def or_refusal(program):
     return f"try:\n    {body}\nexcept dl.ResumeError as error:\n    answer('refused', str(error))"
 
 
-@open_bug("nothing tells the two rounds' calls apart")
 def test_a_round_does_not_get_the_run_of_one_that_a_mark_has_skipped(cluster):
     program = """
 import itertools
@@ -42,6 +41,23 @@ for turn in itertools.count():
     (top / f"done {day}").touch(), lose_machine(), answer(done)
 """
     assert answer_of(cluster, or_refusal(program))[0] in (1, "refused")
+
+
+@open_bug("nothing tells the two rounds' calls apart")
+def test_nor_does_a_round_that_asks_a_server_for_its_work(cluster):
+    with xmlrpc.server.SimpleXMLRPCServer(("127.0.0.1", 0), allow_none=True) as server:
+        server.register_instance([])
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        program = f"""import xmlrpc.client
+marks = lambda: xmlrpc.client.ServerProxy("http://127.0.0.1:{server.server_address[1]}")
+for turn in range(2):
+    if marks().count("done") < 2:
+        [done] = dl.train(lambda gang: marks().count("done"), workers=1).values
+        marks().append("done"), lose_machine(), answer(done)
+"""
+        [found, *_] = answer_of(cluster, or_refusal(program))
+        server.shutdown()
+    assert found in (1, "refused")
 
 
 @open_bug("the file is put back under the open connection")
@@ -97,6 +113,24 @@ def test_a_retry_notices_new_data_that_native_code_downloads(night, tmp_path):
             found += night(f"answer(*dl.train(lambda gang: {read}, workers=1).values)")
         server.shutdown()
     assert found == [1, 2]
+
+
+@open_bug("an append cannot be made again")
+def test_a_retry_does_not_keep_an_append_of_a_servers_old_data(night):
+    with xmlrpc.server.SimpleXMLRPCServer(("127.0.0.1", 0)) as server:
+        server.register_instance(rates := [1])
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        program = f"""import xmlrpc.client
+rate = lambda: xmlrpc.client.ServerProxy("http://127.0.0.1:{server.server_address[1]}").copy()[-1]
+(out := top / "out").exists() or pl.select(v=0).write_parquet(out / "old.parquet", mkdir=True)
+new = dl.range(1).map_batches(lambda _: pl.select(v=rate()), schema=dict(v=pl.Int32))
+dl.concat([dl.read_parquet(out), new]).write_parquet(out, overwrite=True)
+answer(dl.read_parquet(out).collect()["v"].sum())
+"""
+        night(or_refusal(program)), rates.append(2)
+        [found, *_] = night(or_refusal(program))
+        server.shutdown()
+    assert found in (2, "refused")
 
 
 @open_bug("only local files are guarded")

@@ -1,6 +1,8 @@
 """Wrong results and leaks of saved state that are listed as known issues."""
 
 import contextlib
+import ctypes
+import os
 
 import numpy as np
 import polars as pl
@@ -9,23 +11,11 @@ import pytest
 import drumline as dl
 from tests.support.seccomp import skip_without_file_guard
 from tests.training.programs import crash_once_saved
+from tests.training.test_first_set_up import holding_drawn_rows
 from tests.training.test_open_bugs import known, train
 
 pytestmark = pytest.mark.usefixtures("connected")
 OR_STOPPED = contextlib.suppress(dl.ResumeError, dl.GangFailedError)
-
-
-@known("only PyTorch's schedulers are known to count steps")
-def test_a_schedule_by_hand_ends_with_a_resized_run():
-    def fit(gang, epochs):
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                rate = 1 - (gang.step + 1) / 12
-        return rate
-
-    train(lambda gang: fit(gang, 1), "by hand")
-    with OR_STOPPED:
-        assert train(lambda gang: fit(gang, 2), "by hand", 1, resume=True, changed=["workers"]) == [0]
 
 
 @known("an epoch with no batch would report the saved one", raises=dl.ResumeError)
@@ -41,51 +31,52 @@ def test_other_workers_are_not_refused_for_the_last_loss():
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
 
 
-@known("it is no multiple of the training rows, so it looks like a shared number")
-def test_other_workers_keep_a_count_of_validation_rows():
-    def fit(gang, epochs):
-        rows = 0
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(10):
-                pass
-            rows += sum(len(batch["id"]) for batch in gang.validation(10))
-        return sum(gang.all_gather(rows))
-
-    options = {"validation": dl.range(14), "changed": ["workers"]}
-    train(lambda gang: fit(gang, 1), "held out", **options)
+@known("equal frames can have other digests, so another digest proves nothing")
+def test_a_large_frame_that_set_up_drew_outlasts_a_restart():
     with OR_STOPPED:
-        assert train(lambda gang: fit(gang, 2), "held out", 1, resume=True, **options) == [28]
+        assert holding_drawn_rows(pl.DataFrame, 30_000, "frame") == [1]
 
 
 @known("its pickle differs at every start, as a client's does")
-def test_a_frame_that_set_up_drew_outlasts_a_restart():
+def test_an_estimator_that_set_up_drew_outlasts_a_restart():
+    projections = pytest.importorskip("sklearn.random_projection")
+
     def fit(gang):
-        frame, seen = pl.DataFrame({"x": np.random.default_rng().random(2**14)}), set()
+        projection, seen = projections.GaussianRandomProjection(1, random_state=os.getpid()), set()
+        projection.fit(np.ones((2, 2))).random_state = None
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "frame", 4)
-                seen.add(frame["x"][0])
+                crash_once_saved(gang, "estimator", 4)
+                seen.add(projection.components_[0, 0])
         return len(seen)
 
     with OR_STOPPED:
-        assert train(fit, "frame", 1) == [1]
+        assert train(fit, "estimator", 1) == [1]
 
 
-@known("only flat containers are compared")
-def test_a_long_list_of_pairs_that_set_up_drew_outlasts_a_restart():
+@known("a hidden folder is the place for a cache that may be read")
+def test_a_native_file_of_lost_steps_is_noticed_in_a_hidden_folder(tmp_path):
+    (tmp_path / ".state").mkdir()
+    with OR_STOPPED:
+        assert reading_natively(str(tmp_path / ".state/count"), "hidden", adds=1) == [1]
+
+
+@known("only SQLite says whether such a file is read")
+def test_a_file_that_native_code_opens_to_read_and_write_is_noticed(tmp_path):
     def fit(gang):
-        pairs, seen = list(map(tuple, np.random.default_rng().random((100_000, 2)).tolist())), set()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "pairs", 4)
-                seen.add(pairs[19_999])
-        return len(seen)
+                crash_once_saved(gang, "engine", 4, at=6)
+                with open(ctypes.CDLL(None).open(bytes(path), os.O_RDWR), "r+b") as file:
+                    count = len(file.read()) + file.write(b".")
+        return count
 
+    (path := tmp_path / "database").touch()
     with OR_STOPPED:
-        assert train(fit, "pairs", 1) == [1]
+        assert train(fit, "engine", 1) == [12]
 
 
-def reading_natively(path, name, has_seccomp):
+def reading_natively(path, name, adds, has_seccomp=True):
     def fit(gang):
         if not has_seccomp:
             gang._tracker.files._logs.native_reads.trail._watcher = None
@@ -93,7 +84,7 @@ def reading_natively(path, name, has_seccomp):
             for _ in epoch.batches(10):
                 crash_once_saved(gang, name, 4, at=6)
                 if gang.step == 5:
-                    (pl.read_parquet(path) + int(not has_seccomp)).write_parquet(path)
+                    (pl.read_parquet(path) + adds).write_parquet(path)
         return pl.read_parquet(path).item()
 
     pl.DataFrame({"count": [0]}).write_parquet(path)
@@ -103,13 +94,13 @@ def reading_natively(path, name, has_seccomp):
 @known("nothing reports native code's opens")
 def test_a_native_file_of_lost_steps_is_noticed_without_seccomp(tmp_path):
     with OR_STOPPED:
-        assert reading_natively(str(tmp_path / "count"), "unwatched", has_seccomp=False) == [1]
+        assert reading_natively(str(tmp_path / "count"), "unwatched", adds=1, has_seccomp=False) == [1]
 
 
 @known("what it held at the checkpoint is not known", raises=dl.GangFailedError)
 def test_a_native_cache_that_lost_steps_wrote_alike_may_be_read(tmp_path):
     skip_without_file_guard()
-    assert reading_natively(str(tmp_path / "cache"), "cache", has_seccomp=True) == [0]
+    assert reading_natively(str(tmp_path / "cache"), "cache", adds=0) == [0]
 
 
 @known("that checkpoint does not say what set-up had given them")

@@ -14,20 +14,20 @@ def open_bug(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@open_bug("nothing ties such a gradient to its parameter or its batch")
-def test_accumulated_gradients_of_torch_func_have_their_batches_weights(connected):
+@open_bug("nothing tells such a sum from a mean over the rank's rows")
+def test_gradients_that_are_added_up_in_a_variable_have_their_batches_weights(connected):
     def fit(gang):
         import torch
 
         from drumline.torch import average_gradients
 
-        model, wanted = torch.nn.ParameterList([torch.ones(())]), 0
-        model[0].grad = torch.zeros(())
+        model, total, wanted = torch.nn.ParameterList([torch.ones(())]), 0, 0
         for epoch in gang.epochs(1):
             for batch in epoch.batches(4):
                 ids = torch.from_numpy(batch["id"].astype("float32")).square()
-                model[0].grad += torch.func.grad(torch.mul)(model[0].detach(), ids.mean())
+                total += torch.func.grad(torch.mul)(model[0].detach(), ids.mean())
                 wanted += torch.cat(gang.all_gather(ids)).mean().item()
+        model[0].grad = total
         average_gradients(gang, model)
         return model[0].grad.item() / wanted
 

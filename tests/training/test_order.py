@@ -66,7 +66,11 @@ def test_init_from_fills_every_generation_from_one_checkpoint_even_once_that_is_
     assert Stop.__name__ in str(stopped.value)
     connected.cli("checkpoints", "delete", "monday")
     assert train(
-        partial(warm, name=None), "tuesday", resume=True, changed=["workers", "name", "stop"], workers=1
+        partial(warm, name=None),
+        "tuesday",
+        resume=True,
+        changed=["workers", "name", "stop", "schedule", "weights"],
+        workers=1,
     ).values == [(20, 20 + 16 + 8)]
 
 

@@ -159,3 +159,22 @@ except dl.ResumeError as error:
     answer("has changed since a run that read it ended" in str(error) and "refused")
 """
     assert [submit(program.replace("RATE", rate)) for rate in "12"] == [[101], ["refused"]]
+
+
+def test_an_edited_callable_object_is_refused_the_result_that_the_program_saved(cluster, submit):  # noqa: F811
+    np.save(cluster.work / "w.npy", [100.0])
+    program = """
+class Fit:
+    def __init__(self):
+        self.start = np.load(top / "w.npy")
+
+    def __call__(self, gang):
+        return self.start + RATE
+
+try:
+    [w] = dl.train(Fit(), workers=1, name="night").values
+    np.save(top / "w.npy", w), answer(w.item())
+except dl.ResumeError as error:
+    answer("might start from that one's result" in str(error) and "refused")
+"""
+    assert [submit(program.replace("RATE", rate)) for rate in "12"] == [[101], ["refused"]]

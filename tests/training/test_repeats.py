@@ -1,5 +1,6 @@
 """The check of repeated steps is exact, and stops no sound run. `test_carried.py` has it across resumes."""
 
+import ctypes
 import os
 import socket
 import sys
@@ -134,6 +135,20 @@ def test_the_last_bit_of_one_element_of_one_rank_stops_the_run(connected):
 
 
 def test_set_up_that_differs_each_time_is_not_taken_for_a_timing(connected):
+    rate = np.ones(1)
+
+    def set_up(_):
+        ctypes.CDLL(None).srand48(os.getpid())  # Where no check of set-up looks.
+        return rate
+
+    def each_step(*_):
+        rate[:] = ctypes.CDLL(None).lrand48() / 2**31
+
+    with pytest.raises(dl.GangFailedError, match=r"step 4 ran again.* tracked 'state.weights' came out"):
+        train("hidden", set_up, each_step)
+
+
+def test_a_large_unseeded_array_of_set_up_is_refused(connected):
     def set_up(_):
         return np.random.default_rng().random(100_000)  # Too large for the first to come back.
 

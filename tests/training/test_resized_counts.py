@@ -1,5 +1,6 @@
-"""A count that each rank kept for itself is not multiplied by a resume with other workers."""
+"""A resume with other workers goes on with no count or schedule that has not been named."""
 
+import contextlib
 from functools import partial
 
 import numpy as np
@@ -11,11 +12,12 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 
 def fit(gang, add, max_steps):
-    count, steps = 0, 0
+    count, steps = 0, np.full(1, 0.5)
+    gang.track(steps=steps)
     for epoch in gang.epochs(3, max_steps=max_steps):
         for batch in epoch.batches(10):
             count, steps = count + add(gang, batch["id"]), steps + 1
-    return count, steps
+    return count, int(steps[0])
 
 
 def resized(name, add, before, after, stop, changed=()):
@@ -30,6 +32,8 @@ OWN = {
     "rows": (lambda gang, ids: len(ids), 2, 1),
     "cells": (lambda gang, ids: np.array([0.0, 5 * len(ids)]), 2, 3),
     "a sum of one rank": (lambda gang, ids: np.sin(ids).sum(), 1, 2),
+    "one rank's sums": (lambda gang, ids: np.bincount(ids % 100, minlength=100), 1, 2),
+    "batches": (lambda gang, ids: 1, 2, 3),
 }
 
 
@@ -45,18 +49,72 @@ def test_it_may_be_named():
 
 
 @pytest.mark.parametrize("before", [1, 2])
-def test_a_count_of_all_ranks_rows_needs_no_naming(before):
+def test_a_count_of_all_ranks_rows_stays_exact(before):
     def add(gang, ids):
         return gang.all_reduce(np.array([len(ids)])).item()
 
-    assert resized(f"shared {before}", add, before, 3, 9).values[0][0] == 3 * 126
+    assert resized(f"shared {before}", add, before, 3, 9, ["count"]).values[0][0] == 3 * 126
 
 
-def test_nor_does_it_if_the_size_grows_by_the_number_of_epochs():
+def longer(fit, name, changed=(), **options):
+    """One epoch with two workers, and the second with one."""
+    train = partial(dl.train, data=dl.range(120), name=name, **options)
+    train(partial(fit, epochs=1), workers=2)
+    return train(partial(fit, epochs=2), workers=1, resume=True, changed=["workers", *changed]).values[0]
+
+
+@pytest.mark.parametrize("zero", [0, np.zeros(1)], ids=["number", "array"])
+def test_a_tracked_count_of_validation_rows_is_refused(zero):
+    def fit(gang, epochs):
+        gang.track(counts=(counts := {"rows": zero + 0}))
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(10):
+                pass
+            counts["rows"] += sum(len(batch["id"]) for batch in gang.validation(10))
+
+    with pytest.raises(dl.ResumeError, match=r"'counts\.rows'"):
+        longer(fit, f"held out {zero}", validation=dl.range(14))
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="by value, it may be each rank's own")
+def test_a_count_of_all_ranks_rows_needs_no_naming():
     def add(gang, ids):
         return gang.all_reduce(np.array([len(ids)])).item()
 
-    train = partial(dl.train, data=dl.range(240), name="by epochs")
-    train(partial(fit, add=add, max_steps=18), workers=2)
-    result = train(partial(fit, add=add, max_steps=99), workers=3, resume=True, changed=["workers"])
-    assert result.values[0][0] == 3 * 240
+    assert resized("unnamed", add, 2, 3, 9).values[0][0] == 3 * 126
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the model's weights")
+def test_one_workers_tracked_sum_of_fractions_is_not_doubled():
+    def fit(gang, epochs):
+        gang.track(total=(total := np.zeros(1)))
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                total += batch["id"].sum() / 4
+        return gang.all_reduce(total.copy()).item()
+
+    train = partial(dl.train, data=dl.range(100), name="fractions")
+    train(partial(fit, epochs=1), workers=1)
+    with contextlib.suppress(dl.ResumeError):
+        assert train(partial(fit, epochs=2), workers=2, resume=True, changed=["workers"]).values[0] == 2475
+
+
+class Decay:
+    def rate(self, gang):
+        return 1 - (gang.step + 1) / 12
+
+
+def decaying(gang, epochs, size):
+    decay = Decay()
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(size(gang)):
+            rate = decay.rate(gang)
+    return rate
+
+
+def test_a_schedule_by_hand_keeps_its_rows_or_is_named():
+    fixed, shared = partial(decaying, size=lambda _: 10), partial(decaying, size=lambda gang: 20 // gang.size)
+    with pytest.raises(dl.ResumeError, match=r"had 20 rows, and now has 10.*'rate', 'schedule'"):
+        longer(fixed, "by hand", ["rate"])
+    assert longer(fixed, "by hand", ["rate", "schedule"]) == -0.5
+    assert longer(shared, "by hand", ["rate"]) == 0

@@ -32,10 +32,12 @@ def stop_once_saved(gang, name, step):
 
 
 def train(fit, name, workers, data=None, own=(), **options):
-    """`own` names the variables that differ by rank."""
+    """`own` names the variables that may differ by rank."""
     rows = data or dl.range(ROWS, blocks=7)
     if options.get("resume"):
-        options.setdefault("changed", ["workers", "batch_size", "stop", "at_step", *own])
+        options.setdefault(
+            "changed", ["workers", "batch_size", "schedule", "stop", "at_step", "seen", "w", "weights", *own]
+        )
     return dl.train(fit, rows, workers=workers, name=name, checkpoint_every=1, **options)
 
 
@@ -74,7 +76,7 @@ def test_each_remaining_row_comes_once(parts, options, request):
     name = request.node.name
     for index, (workers, size, stop) in enumerate(parts):
         fit = counting(size, lambda gang, stop=stop: stop_once_saved(gang, name, stop))
-        result = (stopped if stop else train)(fit, name, workers, resume=index > 0, **options)
+        result = (stopped if stop else train)(fit, name, workers, resume=index > 0, own=["order"], **options)
     assert [value[:2] for value in result.values] == [(1, 1)] * workers
 
 
@@ -82,7 +84,7 @@ def test_each_remaining_row_comes_once(parts, options, request):
 def test_a_fault_after_a_resize_changes_no_batch(crash_at):
     def orders(name, at_step):
         stopped(counting(10, lambda gang: stop_once_saved(gang, name, 3)), name, 4)
-        return train(counting(7, at_step), name, 3, resume=True)
+        return train(counting(7, at_step), name, 3, resume=True, own=["order"])
 
     name = f"struck-{crash_at}"
     struck = orders(name, lambda gang: crash_once_saved(gang, name, crash_at))
@@ -109,10 +111,10 @@ def with_scratch(name, stop):
     return fit
 
 
-def test_scratch_values_and_generators_are_no_obstacle():
+def test_named_scratch_values_go_on_and_generators_get_new_seeds():
     stopped(with_scratch("scratch", 4), "scratch", 2)
     values = train(
-        with_scratch("scratch", None), "scratch", 4, resume=True, own=["cache", "gradient", "first"]
+        with_scratch("scratch", None), "scratch", 4, resume=True, own=["cache", "gradient", "first", "draws"]
     ).values
     assert [value[:2] for value in values] == [([ROWS, sum(range(ROWS))], rank) for rank in range(4)]
     draws = [number for step in values[0][2] for rank in step for number in rank]
@@ -201,7 +203,7 @@ def test_len_counts_the_whole_epoch_through_a_restart_and_a_resize():
     result = train(make("len", None, 10), "len", 2)
     assert (result.values[0], result.generations) == ([(21, 21, 21)] * 2, 2)
     stopped(make("len-resized", 3, 10), "len-resized", 2)
-    counts = train(make("len-resized", None, 20), "len-resized", 3, resume=True).values[0]
+    counts = train(make("len-resized", None, 20), "len-resized", 3, resume=True, own=["steps"]).values[0]
     assert [count[:2] for count in counts] == [(3 + 6, 3 + 6), (7, 7)]
 
 
@@ -266,7 +268,7 @@ def test_a_modules_constant_is_not_blamed_for_an_item_that_set_up_code_assigns()
         return fit
 
     stopped(make(3), "token", 2)
-    assert train(make(None), "token", 3, resume=True).values == [3] * 3
+    assert train(make(None), "token", 3, resume=True, own=["width"]).values == [3] * 3
 
 
 def test_a_value_of_both_the_size_and_the_epochs_start_is_right():
@@ -281,7 +283,7 @@ def test_a_value_of_both_the_size_and_the_epochs_start_is_right():
         return fit
 
     stopped(make(24), "both", 2)
-    result = train(make(None), "both", 3, resume=True)
+    result = train(make(None), "both", 3, resume=True, own=["ends_at"])
     assert result.values == [21 + 3 + 12] * 3 and result.steps == 36
 
 

@@ -16,7 +16,7 @@ from tests.training.test_resizing import ROWS, stop_once_saved, stopped, train
 pytestmark = pytest.mark.usefixtures("connected")
 
 
-def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
+def test_a_running_loss_a_timer_and_the_best_model_go_on_once_named(capsys):
     torch = pytest.importorskip("torch")
     from drumline.torch import average_gradients
 
@@ -39,7 +39,7 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
         return history, int(best["1.num_batches_tracked"]), spent_s > 0
 
     stopped(partial(fit, stop=9), "running", 3)
-    own = "best", "history", "last", "running", "spent_s"
+    own = "batches", "best", "history", "last", "running", "spent_s"
     assert train(fit, "running", 2, resume=True, own=own).values == [
         ([1, 1], 7, True),
         ([1, pytest.approx(1.8)], 7, True),
@@ -48,7 +48,7 @@ def test_a_running_loss_a_timer_and_the_best_model_are_no_obstacle(capsys):
 
 
 @pytest.mark.parametrize(("before", "after"), [(2, 1), (3, 2), (2, 4)])
-def test_what_only_rank_0_keeps_is_no_obstacle(before, after, request):
+def test_what_only_rank_0_keeps_goes_on_once_named(before, after, request):
     def fit(gang, name, stop=None):
         weights, best, log = np.zeros(2, int), None, []
         for epoch in gang.epochs(2):
@@ -86,7 +86,7 @@ def test_what_the_loop_changed_is_rank_0s_and_what_was_made_for_the_rank_is_its_
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=3), name, before)
     expected = [(rank, f"{rank} of {after}", 3, 30, None if rank else [0, 1, 2]) for rank in range(after)]
-    assert train(fit, name, after, resume=True, own=["count", "sums"]).values == expected
+    assert train(fit, name, after, resume=True, own=["count", "log", "sums"]).values == expected
 
 
 @pytest.mark.parametrize(("before", "after"), [(3, 2), (1, 3), (2, 4)])
@@ -223,7 +223,7 @@ def test_what_set_up_drew_for_all_ranks_comes_back(workers, request):
 
     fit = partial(fit, name=(name := request.node.name))
     stopped(partial(fit, stop=3), name, 2)
-    result = train(fit, name, workers, resume=True, changed=["workers", "stop", "share", "tokens"])
+    result = train(fit, name, workers, resume=True, own=["share", "tokens", "scratch", "used"])
     assert result.values == [(1, 1 / workers, workers)] * workers
 
 
@@ -238,7 +238,7 @@ def test_a_large_table_that_set_up_drew_is_refused_until_it_is_named():
     stopped(partial(fit, stop=3), "drawn", 2)
     with pytest.raises(dl.ResumeError, match=r"another fit\.table"):
         train(fit, "drawn", 3, resume=True)
-    assert len(train(fit, "drawn", 3, resume=True, changed=["workers", "stop", "table"]).values) == 3
+    assert len(train(fit, "drawn", 3, resume=True, own=["table"]).values) == 3
 
 
 def test_only_what_is_taken_from_rank_0_is_named(capsys):

@@ -7,7 +7,7 @@ import pytest
 
 from tests.data.engine.test_backfills import arrive, rows_in
 from tests.data.engine.test_open_restart_bugs import is_refused
-from tests.data.engine.test_stopped_programs import run
+from tests.data.engine.test_stopped_programs import retry, run
 from tests.support.seccomp import skip_without_file_guard
 
 
@@ -54,12 +54,22 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a native 
 
 
 @pytest.mark.parametrize(
-    "listing", ["HERE.glob('in/*')", pytest.param(NATIVE, marks=UNSEEN)], ids=["python", "native"]
+    "listing, is_edited",
+    [
+        ("HERE.glob('in/*')", True),
+        ("e for e in HERE.glob('in/*') if not e.touch()", True),
+        (NATIVE, False),
+        pytest.param(NATIVE, True, marks=UNSEEN),
+    ],
+    ids=["python", "delivered after the start", "native", "native, and edited"],
 )
-def test_a_retry_keeps_rows_from_memory_whose_listed_input_is_gone(shared_cluster, tmp_path, listing):
+def test_a_retry_keeps_rows_from_memory_whose_listed_input_is_gone(
+    shared_cluster, tmp_path, listing, is_edited
+):
     arrive(tmp_path, a=[1])
     program = """is_first("began") or pl.DataFrame({"v": [2]}).write_parquet(HERE / "in/b.parquet")
 write(dl.from_polars(pl.read_parquet(files := sorted(LISTING))), "out")
 list(map(os.remove, files)), point("taken")
 """.replace("LISTING", listing)
-    assert is_refused(run(shared_cluster, tmp_path, program, "retry", "taken")) and rows_in(tmp_path) == [1]
+    assert is_refused(retry(shared_cluster, tmp_path, program, "taken", is_edited))
+    assert rows_in(tmp_path) == [1]

@@ -137,3 +137,27 @@ except dl.ResumeError:
 """
     found = [night(program, options=[f"--env=PASSWORD={each}"]) for each in "abb"]
     assert found[0] == [2, False] and all(weight == 2 or fails for weight, fails in found)
+
+
+def test_a_counted_round_may_list_a_folder_that_later_runs_add_to(cluster):
+    program = """
+def fit(gang):
+    (logs := top / "logs").mkdir(exist_ok=True)
+    (own := logs / f"version_{len(os.listdir(logs))}").mkdir()
+    (own / "loss").write_text("1")
+    return own.name
+
+names = [dl.train(fit, workers=1, seed=seed).values[0] for seed in range(3)]
+lose_machine(), answer(*names)
+"""
+    assert answer_of(cluster, program) == ["version_0", "version_1", "version_2"]
+
+
+def test_counted_rounds_with_names_of_their_own_may_list_the_programs_folder(cluster):
+    program = """
+for seed in range(2):
+    dl.train(lambda gang: len(os.listdir(top)), workers=1, seed=seed, name=f"seed-{seed}")
+    (top / f"summary {seed}").touch()
+lose_machine(), answer(dl.load_checkpoint("seed-0").run)
+"""
+    assert answer_of(cluster, program) == ["r1"]

@@ -31,6 +31,21 @@ def test_the_name_gives_the_last_stage_in_the_job_and_after_it(cluster, night):
     assert float(cluster.run(f"import drumline as dl\nprint({WEIGHT})").stdout) == 2
 
 
+UNDER_KEYS = {
+    "a new first stage": "stage(1, BEGAN), dl.once('2', lambda: stage(2))",
+    "and a third": "stage(0, BEGAN), dl.once('1', lambda: in_task(1)), stage(2)",
+}
+
+
+@pytest.mark.parametrize("began", ["time.time()", "dl.once('began', time.time)"], ids=["clock", "once"])
+@pytest.mark.parametrize("night", UNDER_KEYS.values(), ids=UNDER_KEYS)
+def test_no_first_stage_is_trained_again_above_one_under_a_key(cluster, night, began):
+    program = f"{STAGES}answer_refusals(), {night.replace('BEGAN', began)}\nlose_machine(), answer({WEIGHT})"
+    [found] = answer_of(cluster, program)
+    assert found == 2 if "once" in began else "would train the finished run r1 anew" in found
+    assert float(cluster.run(f"import drumline as dl\nprint({WEIGHT})").stdout) == 2
+
+
 LATER_STAGES = {
     "under a key": "dl.once('2', lambda: stage(2, save=True)), lose_machine()",
     "unfinished": """

@@ -195,3 +195,121 @@ def test_accumulated_gradients_may_be_masked_or_sparse(case):
         return (model.weight.grad.to_dense() - wanted).abs().max().item()
 
     assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-6
+
+
+def many_results(gang, width, decay, accumulates=True):
+    import torch
+
+    from drumline.torch import average_gradients
+
+    model, wanted = torch.nn.ParameterList([torch.zeros(width)]), 0
+    model[0].grad = torch.zeros(width)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(4):
+            tasks = torch.randn(10, len(batch["id"]), width)
+            results = [torch.autograd.grad((each @ model[0]).mean(), model[0])[0] for each in tasks]
+            for number, each in enumerate(results):
+                model[0].grad += decay**number * each
+            rows = sum(decay**number * each for number, each in enumerate(tasks))
+            wanted += torch.cat(gang.all_gather(rows)).mean(0)
+            if not accumulates:
+                average_gradients(gang, model)
+    average_gradients(gang, model)
+    return (model[0].grad - wanted).abs().max().item()
+
+
+@pytest.mark.parametrize(("width", "decay"), [(40, 0.9), (2**19, 1)])
+def test_many_results_of_grad_are_added_at_once(width, decay):
+    assert dl.train(lambda gang: many_results(gang, width, decay), dl.range(13), workers=2).values[0] < 1e-5
+
+
+def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulation():
+    def run(accumulates):
+        return dl.train(lambda gang: many_results(gang, 2**19, -1, accumulates), dl.range(13), workers=2)
+
+    assert run(False).values[0] < 1e-5
+    with pytest.raises(ValueError, match="add each result"):
+        run(True)
+
+
+@pytest.mark.parametrize("way", ["autograd", "func"])
+def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
+    def fit(gang):
+        import torch
+
+        model, _, average = averaged(gang, "average")
+        gaps = []
+        for epoch in gang.epochs(2):
+            total, seen = 0, []
+            for batch in epoch.batches(4):
+                crash_once_saved(gang, f"kept-{way}", 3)
+                seen.append(ids := torch.from_numpy(batch["id"].astype("float32")).square())
+                if way == "func":
+                    part = torch.func.grad(lambda w, x: (w * x).mean())(model.weight.detach(), ids)
+                else:
+                    [part] = torch.autograd.grad(model(ids[:, None]).mean(), model.weight)
+                total = total + part * len(ids)
+            model.weight.grad = total / len(own := torch.cat(seen))
+            average()
+            gaps.append(model.weight.grad.item() / torch.cat(gang.all_gather(own)).mean().item() - 1)
+        return max(map(abs, gaps))
+
+    assert dl.train(fit, dl.range(11), workers=2, name=f"kept-{way}", checkpoint_every=3).values[0] < 1e-5
+
+
+def misweighed(*case, reason):
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize(
+    ("way", "mean", "width"),
+    [
+        ("func", "clipped", 6),
+        ("func", "running", 6),
+        ("autograd", "of batches", 6),
+        misweighed("func", "of batches", 6, reason="nothing ties such a gradient to its parameter"),
+        misweighed("autograd", "of batches", 1, reason="one number does not show how it was scaled"),
+        misweighed("autograd", "running", 6, reason="no division by the rank's rows is seen"),
+    ],
+)
+def test_a_mean_that_the_loop_makes_in_grad(way, mean, width):
+    def fit(gang):
+        import torch
+
+        from drumline.torch import average_gradients
+
+        model, rows, batches = (
+            torch.nn.ParameterList([weight := torch.nn.Parameter(torch.ones(width))]),
+            0,
+            [],
+        )
+        weight.grad = torch.zeros(width)
+
+        def loss(w, x):
+            return (x @ w).mean()
+
+        def gradient(x):
+            if way == "func":
+                return torch.func.grad(loss)(weight.detach(), x)
+            return torch.autograd.grad(loss(weight, x), weight)[0]
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(4):
+                x = (
+                    torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, width + 1)
+                ).sin()
+                rows += len(x)
+                if mean == "clipped":
+                    weight.grad += torch.func.vmap(gradient)(x).clamp(-0.5, 0.5).sum(0)
+                    x = x.clamp(-0.5, 0.5)
+                elif mean == "running":
+                    weight.grad += (gradient(x) - weight.grad) * len(x) / rows
+                else:
+                    weight.grad += gradient(x)
+                batches.append(torch.cat(gang.all_gather(x)))
+        weight.grad /= {"clipped": rows, "running": 1, "of batches": len(batches)}[mean]
+        average_gradients(gang, model)
+        parts = [each.mean(0, keepdim=True) for each in batches] if mean == "of batches" else batches
+        return (weight.grad - torch.cat(parts).mean(0)).abs().max().item()
+
+    assert dl.train(fit, dl.range(21), workers=2, shuffle=False).values[0] < 1e-5

@@ -143,3 +143,20 @@ def test_a_whole_graph_gets_kernels_past_64_shapes():
         return sum(compiled(torch.ones(length)).item() for length in range(70))
 
     assert dl.train(fit, workers=1).values == [sum(range(70))]
+
+
+def test_a_whole_graph_reads_the_gangs_numbers():
+    def fit(gang):
+        import torch
+
+        def numbers(epoch, x):
+            told = gang.rank, gang.size, gang.step, gang.generation, gang.batch_rows, epoch.index
+            return torch.cat([x + each for each in told])
+
+        compiled, seen = torch.compile(numbers, fullgraph=True, backend="eager"), []
+        for epoch in gang.epochs(2):
+            for _ in epoch.batches(3):
+                seen.append(compiled(epoch, torch.zeros(1)).tolist())
+        return seen
+
+    assert dl.train(fit, dl.range(6), workers=2).values[1] == [[1, 2, 0, 0, 3, 0], [1, 2, 1, 0, 3, 1]]

@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+from types import SimpleNamespace
 
 import polars as pl
 import pytest
@@ -67,7 +68,7 @@ def test_lightning_resumes_with_other_workers_after_a_sanity_check_with_torchmet
     with pytest.raises(dl.ResumeError, match="unit was 1, and is now 2"):
         dl.train(lambda gang: fit(gang, 2, 2), rows, workers=1, resume=True, changed=["workers"], **options)
     resumed = dl.train(
-        lambda gang: fit(gang, 2), rows, workers=1, resume=True, changed=["workers"], **options
+        lambda gang: fit(gang, 2), rows, workers=1, resume=True, changed=["workers", "scores"], **options
     )
     assert (resumed.steps, resumed.values) == (15, [3])
 
@@ -211,3 +212,57 @@ dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
 """
     shared_cluster.cli("submit", shared_cluster.write(program))
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
+
+
+@pytest.mark.parametrize("case", ["baseline", "alias", "export"])
+def test_code_below_lightnings_fit_leaves_the_trained_model_saved(case):
+    def baseline(gang):
+        trainer(gang, 2).fit(net := line())
+        slopes = []
+        for net in [net, line()]:  # noqa: B020
+            slopes += [net.slope.item()]
+        return slopes[0]
+
+    def alias(gang):
+        _served = net = line()
+        trainer(gang, 2).fit(net)
+        _served = line()
+        return net.slope.item()
+
+    def export(gang):
+        import torch
+
+        type(model := line()).forward = torch.nn.Identity.forward  # TorchScript needs one.
+        trainer(gang, 2).fit(model)
+        model = model.to_torchscript()
+        return model.slope.item()
+
+    result = train({"baseline": baseline, "alias": alias, "export": export}[case], name=f"below-{case}")
+    assert dl.load_checkpoint(f"below-{case}").state["model"]["slope"] == result.values[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a holder called model is followed")
+@pytest.mark.parametrize("case", ["variable", "attribute", "helper"])
+def test_lightnings_model_follows_its_holder_of_any_name(case):
+    def best():
+        (module := line()).slope.data.fill_(7)
+        return module
+
+    def variable(gang):
+        trainer(gang, 2).fit(_net := line())
+        _net = best()
+
+    def attribute(gang):
+        holder = SimpleNamespace(net=line())
+        trainer(gang, 2).fit(holder.net)
+        holder.net = best()
+
+    def helper(gang):
+        def run(model):
+            trainer(gang, 2).fit(model)
+
+        run(_net := line())
+        _net = best()
+
+    train({"variable": variable, "attribute": attribute, "helper": helper}[case], name=f"held-{case}")
+    assert dl.load_checkpoint(f"held-{case}").state["model"]["slope"] == 7

@@ -78,6 +78,12 @@ def connect(gang: Gang) -> Network:
     return network
 
 
+def disconnect() -> None:
+    """Else any later model of this thread would be grown together with the other ranks."""
+    _safe_call(_LIB.LGBM_NetworkFree())
+    connect.cache_clear()
+
+
 @cache
 def _adds_doubles(reducer: int) -> bool:
     """LightGBM passes only a function, so try it. That of histograms, nearly all of the traffic, does."""

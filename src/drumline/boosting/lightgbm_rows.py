@@ -98,7 +98,7 @@ def _rows_at(rows: lgb.Dataset, table: Any, own: np.ndarray) -> tuple[Any, Any, 
         sample = table[own]
     else:
         frame = nw.from_native(table)
-        sample = frame[own].select(nw.all().cast(nw.Float64)).to_numpy()
+        sample = np.column_stack([_floats_of(each) for each in frame[own].iter_columns()])
         names = frame.columns if names == "auto" else names
     return sample, names, categorical
 
@@ -123,9 +123,14 @@ def _numbers_of(column: Any) -> Any:
     if isinstance(getattr(native := column.to_native(), "dtype", None), pd_CategoricalDtype):
         names = [crc32(repr(each).encode()) for each in native.cat.categories.tolist()]
         return np.array([*names, 0])[native.cat.codes]
-    return (
-        column.cast(nw.Float32).to_numpy() if column.dtype.is_numeric() or column.dtype == nw.Boolean else ()
-    )
+    if hasattr(native, "sparse"):
+        column = nw.from_native(native.sparse.to_dense(), series_only=True)
+    return _floats_of(column) if column.dtype.is_numeric() or column.dtype == nw.Boolean else ()
+
+
+def _floats_of(column: Any) -> np.ndarray:
+    """Arrow's own cast refuses an integer that it would round."""
+    return np.asarray((column if column.dtype.is_integer() else column.cast(nw.Float64)).to_numpy(), float)
 
 
 def check_labels(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any]) -> None:

@@ -39,6 +39,8 @@ class Saved:
     kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
     always_reseeds: bool = True  # Before 0.5.0, LightGBM did so with any settings. Its runs go on so.
     compares_rows: bool = False  # Whether its record of set-up has digests of the training rows.
+    binned: list[bytes] | None = None  # Of rows that are only bins: digests of their order, and of those.
+    edits_of_bins: int = 0
     version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
 
     @classmethod
@@ -84,6 +86,9 @@ class RoundTrainer(Protocol[B]):
 
     def training_sums(self) -> dict[str, np.ndarray]:
         """The `column_sums` of this rank's features, labels and weights, before `begin`."""
+
+    def binned(self) -> tuple[bytes, bytes] | None:
+        """If this rank's features are only bins, digests of its labels in their order, and of the bins."""
 
     def predictions(self) -> np.ndarray:
         """For this rank's training rows."""
@@ -144,12 +149,22 @@ def _checksums(gang: Gang, labels: list[np.ndarray]) -> list[int]:
     return [sum(parts) % 2**63 for parts in zip(*gathered(gang, own), strict=True)]
 
 
-def _digests(gang: Gang, sums: dict[str, np.ndarray]) -> dict[str, bytes]:
-    ranks = gathered(gang, sums)
+def _count_edit_of_bins(gang: Gang, saved: Saved, own: tuple[bytes, bytes] | None) -> None:
+    """Bins depend on how the rows are dealt, so they are compared only while that stays the same."""
+    parts = zip(*filter(None, gathered(gang, own)), strict=True)
+    then, now = saved.binned, [xxh3_64_digest(b"".join(each)) for each in parts]
+    saved.edits_of_bins += bool(then and now and then[0] == now[0] and then != now)
+    saved.binned = now or None
+
+
+def _digests(gang: Gang, saved: Saved, trainer: RoundTrainer[B]) -> dict[str, bytes]:
+    _count_edit_of_bins(gang, saved, trainer.binned())
+    ranks = gathered(gang, sums := trainer.training_sums())
     totals = {
         name: [sum(each) % 2**32 for each in zip_longest(*(r[name].tolist() for r in ranks), fillvalue=0)]
         for name in sums
     }
+    totals["features"] += [0] * saved.edits_of_bins
     return {name: xxh3_64_digest(repr(each).encode()) for name, each in totals.items()}
 
 
@@ -176,8 +191,8 @@ def boost(
     saved = state.saved
     if not gang.step:
         saved.version, saved.combining_metrics, saved.kept_rounds = VERSION, [], 0
-        saved.compares_rows = True
-    digests = _digests(gang, trainer.training_sums()) if saved.compares_rows else {}
+        saved.compares_rows, saved.binned, saved.edits_of_bins = True, None, 0
+    digests = _digests(gang, saved, trainer) if saved.compares_rows else {}
     evaluated = _checksums(gang, trainer.evaluated_labels()) if patience else None
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     # The best score of another run, or on other rows, says nothing about the rounds to come.

@@ -82,6 +82,7 @@ class Tunnel:
         self._password = gang.broadcast(os.urandom(32))
         self._gates = gang.all_gather(self._gate.address)
         self._ranks = {address_of(rank): rank for rank in range(gang.size)}
+        self._ranks["127.0.0.1"] = gang.rank  # XGBoost calls itself there when it disconnects.
         self._listeners_by_port: dict[int, _Listener] = {}
         self._listeners_by_fd: dict[int, _Listener] = {}
         self._links: set[Link] = set()

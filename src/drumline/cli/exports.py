@@ -1,6 +1,7 @@
 """The file formats that a checkpoint's state can be exported to."""
 
 import random
+import re
 import zipfile
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Iterator, Mapping, Set
@@ -37,8 +38,10 @@ def _exact_array(value: Any) -> Any:
     ):
         raise ValueError("its labels would be lost")
     dtype = getattr(value, "dtype", getattr(value, "type", None))
-    if getattr(dtype, "time_zone", None) or getattr(dtype, "tz", None):
+    if "time_zone='" in str(dtype) or getattr(dtype, "tz", None):  # Polars names it at any depth.
         raise ValueError("its time zone would be lost")
+    if type(value).__module__.startswith("polars.") and re.search("Struct|Int128", str(dtype)):
+        raise ValueError(f"no array has its type, {dtype}")
     array = np.asarray(value)
     if array.dtype.kind in "fSU" and not _is_array(value):
         _check_same(value, array.tolist())
@@ -47,7 +50,9 @@ def _exact_array(value: Any) -> Any:
 
 def _is_array(value: object) -> bool:
     """NumPy's and PyTorch's have one type and no nulls, so they convert exactly."""
-    return type(value).__module__.partition(".")[0] in ("numpy", "torch")
+    return type(value).__module__.partition(".")[0] in ("numpy", "torch") and not isinstance(
+        value, str | bytes
+    )
 
 
 def _check_same(given: Any, stored: Any) -> None:
@@ -89,8 +94,10 @@ def _for_torch(value: Any, name: str) -> Any:
     match value:
         case np.ndarray() | np.void() if value.dtype.names or np.ma.is_masked(value):
             raise Error(f"{name!r} would lose its mask or its fields' names in a .pt file: export to .pkl")
+        case np.ndarray() | np.generic() if value.dtype.type in (np.longdouble, np.clongdouble):
+            raise Error(f"{name!r} has more digits than a .pt file can hold: export to .pkl")
         case np.ndarray() if value.dtype.kind in "biufc":
-            return torch.from_numpy(value.copy())
+            return torch.from_numpy(value.astype(value.dtype.newbyteorder("="), order="C"))
         case np.ndarray() | np.generic():
             return _for_torch((value.astype(str) if value.dtype.kind in "mM" else value).tolist(), name)
         case torch.Tensor() | torch.Size() | torch.dtype() | torch.device():

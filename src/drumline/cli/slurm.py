@@ -145,12 +145,22 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
     for name in list(filter(_OF_STEP.fullmatch, os.environ)):
         del os.environ[name]
     with _temporary(scratch, lambda: sys.stdin.buffer.readline() == _MAY_REMOVE) as folder:
+        # Slurm's kill may come before the last sync has ended, and then nothing else could name it.
+        last_words = (
+            f"drumline: if Slurm kills this job, {os.uname().nodename}:{folder} keeps its checkpoints\n"
+        )
+        signal.signal(signal.SIGTERM, lambda *_: _say_from_handler(last_words))
         code = -signal.SIGKILL
         while code == -signal.SIGKILL:
             if not (node := os.fork()):
                 hosts.become_node(ClusterFolder(folder), controllers, sizing, id, None, None, is_task=True)
             code = os.waitstatus_to_exitcode(os.waitpid(node, 0)[1])
     raise typer.Exit(int(code != 0))
+
+
+def _say_from_handler(text: str) -> None:
+    with contextlib.suppress(OSError):
+        os.write(sys.stderr.fileno(), os.fsencode(text))
 
 
 def _ignore_warnings() -> None:

@@ -239,12 +239,16 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
             _show_members(gang)
 
 
+def _when(gang: GangStatus) -> str:
+    return "when last heard" if gang.silent_s else "now"
+
+
 def _show_steps(gang: GangStatus) -> None:
-    nodes = [(f"now, on {node.node}", node.recent) for node in gang.nodes if node.recent]
+    nodes = [(f"{_when(gang)}, on {node.node}", node.recent) for node in gang.nodes if node.recent]
     title = f"A step of {gang.name or gang.run}, in ms"
     if len(nodes) > SLOWEST_NODES:
         title += f" (the slowest {SLOWEST_NODES} of {len(nodes):,} nodes; --json has all)"
-    spans = [("over the run", gang.overall), ("now", gang.recent), *nodes[:SLOWEST_NODES]]
+    spans = [("over the run", gang.overall), (_when(gang), gang.recent), *nodes[:SLOWEST_NODES]]
     if rows := [(name, *_in_ms(times)) for name, times in spans if times]:
         print_table(["mean rank", *STEP_COLUMNS], rows, title)
 
@@ -261,7 +265,7 @@ def _show_slow_steps(gang: GangStatus) -> None:
 
 
 def _show_members(gang: GangStatus) -> None:
-    members, title = gang.members, f"Ranks of {gang.name or gang.run} now, in ms a step"
+    members, title = gang.members, f"Ranks of {gang.name or gang.run} {_when(gang)}, in ms a step"
     if len(members) > MAX_ROWS:
         title += f" (the slowest {MAX_ROWS} of {len(members):,}; --json has all)"
         members = sorted(members, key=lambda member: -member.recent.own_s if member.recent else 0)[:MAX_ROWS]

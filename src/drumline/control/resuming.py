@@ -62,19 +62,27 @@ def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
     return [gang for gang in named if gang.record.generations and not gang.record.deleted]
 
 
+def may_be_repeated(runs: dict[str, GangRun], jobs: Jobs, name: str | None) -> bool:
+    """Whether a child process has trained that name in an earlier attempt of a running job."""
+    named = (gang.record for gang in runs.values() if gang.record.name == name)
+    parents = ((run, jobs.running.get(run.parent or "")) for run in named)
+    return any(parent and parent.record.attempt != run.parent_attempt for run, parent in parents)
+
+
 def check_child(runs: dict[str, GangRun], jobs: Jobs, job: str, new: OpenRun | RunRecord) -> None:
     """Raises if a child process that runs again might start from its own result."""
     if not (parent := jobs.all.get(new.parent or "")):
         return
     named, present = [gang.record for gang in trained(runs, new.name)], (new.parent, parent.record.attempt)
     earlier = [run for run in named if (run.parent, run.parent_attempt) != present]
-    has_loaded = any(run.id in jobs.all[job].loaded for run in earlier)
+    loaders = jobs.all[job].record, parent.record
+    has_loaded = any(each.loaded.get(run.id) == each.attempt for run in earlier for each in loaders)
     for run in earlier:
         if has_loaded and (run.parent, run.command, run.state) == (new.parent, new.command, "finished"):
             raise Error(  # A load's `ResumeError` would mean that there is no model yet.
-                f"a child process with these arguments finished run {run.id} of {run.name!r} in an earlier "
-                "attempt, and this one might start from that result. Take that child out of the program to "
-                "retry now. In future, start each in dl.once, with arguments of its own"
+                f"a child process finished run {run.id} of {run.name!r} in an earlier attempt, and this one "
+                "may be the same, and might start from that result. To go on now, submit what is left as a "
+                "new job. In future, start each child in dl.once, with arguments of its own"
             )
 
 

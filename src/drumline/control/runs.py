@@ -118,16 +118,20 @@ class Runs:
             if record.generations or record.restored
         )
 
+    def _note_load(self, run: RunRecord, *jobs: str | None) -> None:
+        if resuming.may_be_repeated(self.all, self._jobs, run.name):
+            for job in (self._jobs.running[id].record for id in jobs if id in self._jobs.running):
+                if job.loaded.get(run.id) != job.attempt:
+                    job.loaded[run.id] = job.attempt
+                    self._outbox.save(job)
+
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()
         gang = resuming.find(self.all, request)
         if gang and (job := self._jobs.job_of(call.peer)):
-            self._jobs.all[job].loaded.add(gang.record.id)
+            self._note_load(gang.record, job, request.child_of)
             for own in (each.record for each in self.of_job(job) if each.record.state == "open"):
                 resuming.check_child(self.all, self._jobs, job, own)
-        if gang and gang.record.goes_with_job and self._jobs.job_of(call.peer) != gang.record.job:
-            gang.record.goes_with_job = False
-            self._outbox.save(gang.record)
         self._generations.reply_with_saved(call, gang, lambda saved: saved)
 
     def open(self, request: OpenRun) -> GangRun:
@@ -155,7 +159,7 @@ class Runs:
         record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
-        record.parent, record.goes_with_job = request.parent, request.name is None
+        record.parent = request.parent
         record.is_group = request.is_group
         if parent := self._jobs.all.get(request.parent or ""):
             record.parent_attempt, record.command = parent.record.attempt, request.command
@@ -395,9 +399,6 @@ class Runs:
 
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)
-        for record in [gang.record for gang in self.all.values() if gang.record.goes_with_job]:
-            if record.saved and record.job not in self._jobs.all and record.parent not in self._jobs.all:
-                self.delete_checkpoint(record.id)
         jobless = [
             g for g in self.all.values() if g.record.job not in self._jobs.all and not g.record.restored
         ]

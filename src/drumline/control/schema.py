@@ -94,6 +94,8 @@ class JobRecord(Record):
     was_lost: bool = False  # With its cluster, at some time before `ended_at`.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
     last_heard_at: float | None = None  # If its program ended while no controller led.
+    # Of names that a child may train again, the runs that it or its children loaded, and in which attempt.
+    loaded: dict[str, int] = {}
 
     @property
     def has_open_key(self) -> bool:
@@ -137,6 +139,7 @@ class Restored(Struct):
     copied_at: float
     was_fetched: bool = False  # Nodes have held its checkpoint.
     was_running: bool = False
+    key: str = ""  # See `RunDescription`.
 
 
 class RunRecord(Record):
@@ -172,8 +175,6 @@ class RunRecord(Record):
     restored: Restored | None = None
     # Why its last generation is over. Only after a loss does the next one go before other gangs.
     ended_by: Literal["loss", "yield", "retry"] = "loss"
-    # Its checkpoint is deleted when its job is forgotten: it has no name, and no other job has asked for it.
-    goes_with_job: bool = False
     is_unconfirmed: bool = False  # Two machines are not yet known to have noted `saved`.
     confirmed: Artifact | None = None  # While that is so, the checkpoint before it.
     withdrawn: list[int] = []  # The generations whose last commits were lost, and no longer count.

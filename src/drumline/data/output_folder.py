@@ -162,7 +162,7 @@ class Folder:
         found = set[str]()
         for parent in self._spellings(above):
             with contextlib.suppress(PermissionError, BadKeysError):
-                names = (os.path.basename(e.path) for e in self.destination.entries(parent) if e.is_folder)
+                names = self.destination.folders_in(parent)
                 found |= {os.path.join(parent, each) for each in same_partitions(name, names)}
         return found
 

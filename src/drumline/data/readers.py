@@ -66,6 +66,7 @@ def read_csv(
     total_rows: Literal["auto", "keep"] = "auto",
     repeated_headers: Literal["auto", "skip"] = "auto",
     last_line_end: Literal["auto", "optional"] = "auto",
+    open_files: Literal["auto", "read"] = "auto",
     truncate_ragged_lines: bool = False,
     ignore_errors: bool = False,
     missing_columns: MissingColumns = "raise",
@@ -86,6 +87,7 @@ def read_csv(
     alone, the first lines decide them, and a title is skipped. Where that is unclear, it raises `InputError`.
     """
     _refuse("read_csv", unsupported)
+    _check_choice("read_csv", "open_files", open_files, ("auto", "read"))
     schema, schema_overrides, hive_schema = map(_specified, (schema, schema_overrides, hive_schema))
     for option, count in (("skip_lines", skip_lines), ("skip_rows", skip_rows)):
         check_count("read_csv", option, count, least=0)
@@ -147,7 +149,7 @@ def read_csv(
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
-    files = FileSource(listing, format, options)
+    files = FileSource(listing, format, options, refuses_open=open_files == "auto")
     if try_parse_dates and version < Version.V0_5:  # For the sides that keys had then.
         files = files.without_guessed_nanoseconds()
     if isinstance(null_values, Mapping) and extra_columns == "raise":  # Else the files may have more.
@@ -197,6 +199,7 @@ def read_ndjson(
     infer_schema_files: int = 10,
     ignore_errors: bool = False,
     nan_as_null: bool | None = None,
+    open_files: Literal["auto", "read"] = "auto",
     hive_partitioning: bool | None = None,
     hive_schema: SchemaDict | None = None,
     include_file_paths: str | None = None,
@@ -209,6 +212,7 @@ def read_ndjson(
 ) -> Dataset:
     """Reads files of JSON lines, compressed or not, from a path, folder, glob, list or `s3://` URL."""
     _refuse("read_ndjson", unsupported)
+    _check_choice("read_ndjson", "open_files", open_files, ("auto", "read"))
     schema, schema_overrides, hive_schema = map(_specified, (schema, schema_overrides, hive_schema))
     if infer_schema_length not in (None, "auto"):
         check_count("read_ndjson", "infer_schema_length", infer_schema_length, least=1)
@@ -219,7 +223,8 @@ def read_ndjson(
     options = SchemaOptions(
         schema, schema_overrides, infer_schema_files, hive_partitioning, hive_schema, include_file_paths
     )
-    files = FileSource(Listing(source, glob, storage_options, leftovers), format, options)
+    listing = Listing(source, glob, storage_options, leftovers)
+    files = FileSource(listing, format, options, refuses_open=open_files == "auto")
     return _dataset(files, None, row_index_name, row_index_offset)
 
 

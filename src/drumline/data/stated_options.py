@@ -23,6 +23,7 @@ _LEFT_OUT = {
     # These only lift a refusal, so a run that began before there was one resumes with them.
     "last_line_end",
     "nan_as_null",
+    "open_files",
     "repeated_headers",
     "total_rows",
 }

@@ -149,6 +149,11 @@ class Version(IntEnum):
         return self >= Version.V0_7
 
     @property
+    def copies_functions_frames(self) -> bool:
+        """Whether a function's frames are copied. A copy may have another size, and so end another block."""
+        return self >= Version.V0_7
+
+    @property
     def fills_as_polars(self) -> bool:
         """Whether a new query's `fill_null` leaves Float16 and UInt128 columns."""
         return self >= Version.V0_7

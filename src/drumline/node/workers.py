@@ -22,6 +22,7 @@ from drumline.node.processes import Exit, Process
 from drumline.node.wards import Wards
 from drumline.protocol.libraries import FindBuilds, UseLibraries
 from drumline.protocol.node_messages import (
+    RESET_EXIT_CODE,
     SignalWorker,
     StartWorker,
     StopWorker,
@@ -64,6 +65,8 @@ class _WorkerProcess:
     def report_end(self, outcome: Exit) -> None:
         if outcome.cause == "lease ended" and self.abort_reason:
             self.listener.notify(WorkerEnded(self.lease.id, "aborted", self.abort_reason))
+        elif outcome.code == RESET_EXIT_CODE and self.lease.kind == "gang" and not self.lease.in_group:
+            self.listener.notify(WorkerEnded(self.lease.id, "reset", "its connection was lost"))
         else:
             self.listener.notify(
                 WorkerEnded(self.lease.id, outcome.cause, outcome.describe(), outcome.overuse)

@@ -60,6 +60,7 @@ class RunDescription(Struct, frozen=True):
     copied_at: float
     ranked_at: float = 0  # Release 0.4.0 ordered a name's runs by their ids.
     ended_at: float | None = None  # 0.6.0 kept none.
+    key: str = ""  # The digest of its job's key, if that was unfinished.
 
 
 class RunHistory(Struct, frozen=True):

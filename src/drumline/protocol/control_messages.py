@@ -461,6 +461,7 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     prefers_finished: bool = False  # Also to a newer run that is still going.
     is_id: bool = False  # Then it is never taken for a name.
     parent: str | None = None  # With `is_id`: a newer run of its name from this job's child takes its place.
+    child_of: str | None = None  # The submitted job whose child process asks.
 
 
 # From the command line.

@@ -131,7 +131,9 @@ class WorkerOutput(Request[None], id=510):
 
 
 # With "aborted", its gang's generation ended, and the detail says why.
-EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost"]
+# Only members and relays end with "reset", since other workers connect again.
+EndCause = Literal["exited", "memory", "stopped", "lease ended", "aborted", "machine lost", "reset"]
+RESET_EXIT_CODE = 104  # How they tell their node of it.
 FITS_NOWHERE = "No node has more room for it"
 
 

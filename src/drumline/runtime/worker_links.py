@@ -14,6 +14,7 @@ from drumline.errors import ActorDiedError, Error
 from drumline.protocol.control_messages import GiveUpLease
 from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.node_messages import (
+    EndCause,
     SignalWorker,
     StartWorker,
     StopWorker,
@@ -24,7 +25,7 @@ from drumline.protocol.node_messages import (
 from drumline.protocol.types import PLAIN, Lease, NodeInfo, Preload
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, connect
-from drumline.rpc.frames import ConnectionLostError, FencedError
+from drumline.rpc.frames import ConnectionLostError, FencedError, ResetError
 from drumline.rpc.retry import attempts_async, outlasting_resets_async
 from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.loans import Loans
@@ -95,6 +96,7 @@ class WorkerLinks:
         self._cluster, self._nodes, self._loans, self._print = cluster, nodes, loans, print_output
         self._links: dict[str, WorkerLink] = {}
         self._stopping: set[str] = set()
+        self.on_end: list[Callable[[Lease, EndCause], None]] = []
         self.muted: set[str] = set()  # Leases whose workers' output is not printed.
         cluster.routes.add(WorkerOutput, self._on_output)
         cluster.routes.add(WorkerEnded, lambda _, end: self._finish(end, is_confirmed=True))
@@ -160,7 +162,10 @@ class WorkerLinks:
             )
 
     def on_hang_up(self, lease: Lease) -> None:
-        self._end_unless_told(lease, "exited", "its connection was lost")
+        if link := self._links.get(lease.id):  # One that outlasts resets has also refused a new connection.
+            self._end_unless_told(
+                lease, "exited" if link.outlasts_resets else "reset", "its connection was lost"
+            )
 
     def on_lease_gone(self, lease: Lease) -> None:
         self._end_unless_told(lease, "lease ended", "its lease ended")
@@ -178,7 +183,8 @@ class WorkerLinks:
         try:
             started = await outlasting_resets_async(ask, most=sys.maxsize if link.outlasts_resets else 0)
         except Error as error:
-            return self._finish(WorkerEnded(lease.id, "lease ended", f"it could not start: {error}"))
+            cause: EndCause = "reset" if isinstance(error, ResetError) else "lease ended"
+            return self._finish(WorkerEnded(lease.id, cause, f"it could not start: {error}"))
         try:
             connection = await self._dial(started.address)
         except ConnectionLostError:
@@ -233,7 +239,7 @@ class WorkerLinks:
             if link.outlasts_resets:
                 self._cluster.spawn(self._listen_again(link))
             else:
-                self._lose(link.lease, "the link to its machine was reset")
+                self._lose(link.lease, "the link to its machine was reset", "reset")
 
     async def _listen_again(self, link: WorkerLink) -> None:
         """A node sends a worker's output and end to whoever last asked to start it."""
@@ -255,7 +261,7 @@ class WorkerLinks:
         self._stopping.discard(lease.id)
         self.on_lease_gone(lease)
 
-    def _end_unless_told(self, lease: Lease, cause: Literal["exited", "lease ended"], detail: str) -> None:
+    def _end_unless_told(self, lease: Lease, cause: EndCause, detail: str) -> None:
         def give_up() -> None:
             if lease.id in self._links:
                 self._finish(WorkerEnded(lease.id, cause, detail))
@@ -267,6 +273,8 @@ class WorkerLinks:
     def _finish(self, end: WorkerEnded, is_confirmed: bool = False) -> None:
         if link := self._links.pop(end.lease, None):
             link.note_end(end, is_confirmed)
+            for callback in self.on_end:
+                callback(link.lease, end.cause)
 
     def _on_output(self, _: Connection, output: WorkerOutput) -> None:
         link = self._links.get(output.lease)
@@ -287,6 +295,6 @@ class WorkerLinks:
         for link in [link for link in self._links.values() if link.node.id == node_id]:
             self._lose(link.lease, why)
 
-    def _lose(self, lease: Lease, why: str) -> None:
-        self._finish(WorkerEnded(lease.id, "machine lost", why))
+    def _lose(self, lease: Lease, why: str, cause: EndCause = "machine lost") -> None:
+        self._finish(WorkerEnded(lease.id, cause, why))
         self.stop(lease)

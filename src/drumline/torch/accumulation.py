@@ -19,7 +19,8 @@ from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 from drumline.torch.graphs import Graph, timeline
 from drumline.training.member.loop.gradient_weights import DEBT, GradientWeights, Scales, Weight
 
-MOST_RESULTS = 8  # Of `autograd.grad`, that are kept for one parameter until the loop adds them.
+# Results of `autograd.grad` are kept until the loop adds them. Those past a parameter's limit are summed.
+FEWEST_RESULTS, MOST_RESULTS, MOST_NUMBERS = 8, 64, 2**22
 _hooked: set[int] = set()  # A pass may run within another.
 _failed: list[float | None] = []  # `Scales.carried` of the running passes whose debts are unknown.
 _debts: WeakValueDictionary[int, "Debt"] = (
@@ -83,7 +84,14 @@ def scales_of(parameters: Iterable[Tensor]) -> Scales:
 
 def settle(parameter: Tensor, gradient: Tensor | None, weight: Weight) -> None:
     if weight.is_by_batch and gradient is not None and _follow(parameter):
-        if (amount := vars(parameter)[DEBT].amount) is None:
+        debt = vars(parameter)[DEBT]
+        if debt.amount is None and debt.carried is None:
+            raise ValueError(
+                "the ranks have unequal rows in an accumulated batch, and the loop has combined too many "
+                "results of autograd.grad to weigh it. Call backward, or add each result to .grad before "
+                "you compute the next"
+            )
+        if (amount := debt.amount) is None:
             raise ValueError(
                 "several batches' losses share one backward pass, and the ranks have unequal rows in one of "
                 "them. To weigh that takes a second pass, which this model does not allow. Call backward "
@@ -122,18 +130,15 @@ def _noting_debts(backward: Callable[[], None], graph: Graph) -> None:
 def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable[Any]) -> None:
     """The loop may add these results to the parameters' gradients."""
     pairs = [pair for pair in zip(inputs, results, strict=False) if _is_plain(*pair)]
-    if not (pairs and weights.begin_backward() and (timeline.begin_backward(weights) or _debts)):
+    checks = ((id(each), partial(_was_added, each, _norm(each.grad))) for each, _ in pairs)
+    if not (pairs and weights.begin_backward(checks) and (timeline.begin_backward(weights) or _debts)):
         return
     for parameter, result in pairs:
         debt = vars(parameter).get(DEBT)
         *earlier, factor = getattr(debt, "handed_out", None) or [None]
-        if (
-            debt
-            and factor == timeline.factor
-            and len(earlier) <= MOST_RESULTS
-            and debt.norm == _norm(parameter.grad)
-        ):
-            debt.handed_out = *earlier, result.detach().clone(), factor
+        if debt and factor == timeline.factor and debt.norm == _norm(parameter.grad):
+            newest = result.detach() + (earlier.pop() if _are_full(earlier) else 0)
+            debt.handed_out = *earlier, newest, factor
         elif _follow(parameter) or timeline.factor != 1:
             _owe(parameter, zeros := torch.zeros_like(parameter), None)
             debt = _note(vars(parameter)[DEBT], parameter.grad)
@@ -142,6 +147,15 @@ def _hand_out(weights: GradientWeights, inputs: Iterable[Any], results: Iterable
                 result.detach().clone(),
                 timeline.factor,
             )
+
+
+def _was_added(parameter: Tensor, norm: float) -> bool:
+    return _norm(parameter.grad) not in (0, norm)
+
+
+def _are_full(parts: list[Any]) -> bool:
+    """The first is the earlier gradient."""
+    return bool(len(parts) > min(max(FEWEST_RESULTS, MOST_NUMBERS // (parts[0].numel() or 1)), MOST_RESULTS))
 
 
 def _is_plain(parameter: Any, result: Any) -> bool:
@@ -181,8 +195,8 @@ def _follow(parameter: Tensor) -> float:
         return 0
     if isinstance(debt, tuple):  # As the first checkpoints of format 6 have it.
         debt = Debt(amount=debt[0], norm=debt[1], carried=None)
-    if debt.handed_out:
-        debt = _after_adding_by_hand(debt, parameter.grad)
+    earlier, debt = debt, _after_adding_by_hand(debt, parameter.grad) if debt.handed_out else debt
+    is_scaled = debt is not earlier  # Its amount then fits the gradient as it is now.
     gradient, amount, before = parameter.grad, debt.amount, debt.norm
     if gradient is None or not (now := _norm(gradient)):
         return 0
@@ -190,7 +204,7 @@ def _follow(parameter: Tensor) -> float:
         amount, before = amount.to_dense().where(gradient != 0, 0), _norm(debt.left[gradient != 0])
     ratio = now / before if 0 < before < math.inf else 0
     if ratio:
-        amount = amount if ratio == 1 or amount is None else amount * ratio
+        amount = amount if is_scaled or ratio == 1 or amount is None else amount * ratio
         vars(parameter)[DEBT] = _note(Debt(amount=amount, carried=debt.carried), gradient)
     return ratio
 
@@ -218,7 +232,7 @@ def _after_adding_by_hand(debt: Debt, gradient: Tensor | None) -> Debt:
         shares[0] = 1  # The results could make up the earlier gradient too, as for a single number.
         shares[1:] = torch.linalg.pinv(rest, rtol=1e-10) @ (products[1:-1, -1] - products[1:-1, 0])
     if (columns[-1] - shares @ columns[:-1]).norm() > 0.01 * columns[-1].norm():
-        return debt
+        return Debt(amount=None, norm=_norm(gradient), carried=debt.carried) if _are_full(parts) else debt
     old, added = shares[0].item(), (shares[1:] @ columns[1:-1]).view(gradient.shape).to(gradient.dtype)
     amount = debt.amount * old + added * (factor - 1)
     return Debt(amount=amount, norm=_norm(gradient) / (old if old > 0 else 1), carried=debt.carried)

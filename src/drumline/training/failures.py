@@ -1,9 +1,11 @@
 """How a generation ends badly, and whether the gang starts again. No I/O."""
 
+import math
 from dataclasses import dataclass
 
 from drumline import errors
 from drumline.errors import Error, GangFailedError, TaskError
+from drumline.protocol.control_messages import NODE_RETURN_S
 from drumline.rpc.failure import Failure
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
@@ -36,6 +38,7 @@ class GenerationLostError(Exception):
     reason: str
     silent_pair: tuple[str, str] | None = None  # Two nodes that could not talk, or one node twice.
     checkpoint_unreadable: bool = False
+    is_reset: bool = False  # A connection closed, and no process is known to have died.
 
 
 class YieldedError(GenerationLostError):
@@ -52,23 +55,30 @@ class AlreadyFinishedError(Exception):
 
 @dataclass
 class Restarts:
-    """Allows `limit` restarts in a row without a new saved checkpoint."""
+    """Allows `limit` restarts in a row without a new saved checkpoint.
+
+    Resets count only once they have gone on for as long as a node may stay away.
+    """
 
     limit: int
     in_a_row: int = 0
     pause_s: float = 0
+    first_reset_at: float = math.inf
 
     def on_saved(self) -> None:
         self.in_a_row = self.pause_s = 0
+        self.first_reset_at = math.inf
 
-    def on_lost(self, loss: GenerationLostError) -> float:
+    def on_lost(self, loss: GenerationLostError, now: float = 0) -> float:
         """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
-        if self.in_a_row >= self.limit:
+        if loss.is_reset:
+            self.first_reset_at = min(self.first_reset_at, now)
+        self.in_a_row += not loss.is_reset or now - self.first_reset_at > NODE_RETURN_S
+        if self.in_a_row > self.limit:
             raise GangFailedError(
                 f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "
                 f"checkpoint). The last time, {loss.reason}"
             ) from None
-        self.in_a_row += 1
         # A generation can fail in milliseconds, so without pauses one brief outage could use up the limit.
         pause_s, self.pause_s = self.pause_s, min(2 * self.pause_s or FIRST_PAUSE_S, LONGEST_PAUSE_S)
         return pause_s

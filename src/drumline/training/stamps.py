@@ -16,7 +16,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from drumline.training.written_files import Note
+from drumline.training.written_files import Note, Place
 
 T = TypeVar("T")
 _Action = Callable[[int, int], object]
@@ -43,6 +43,14 @@ class Notes(NamedTuple):
     notes: list[Note]
 
 
+class Work(NamedTuple):
+    """What `writer` changed in that place of its loop, once it had missed this file."""
+
+    writer: str
+    place: Place
+    marks: list[bytes]  # Sealed, and of the values before the change.
+
+
 def stamp_of(file: int | str, kind: type[T]) -> T | None:
     try:
         return msgspec.json.decode(os.getxattr(file, _attribute_of(kind)), type=kind)
@@ -58,12 +66,13 @@ def are_refused_by(path: str) -> bool:
     return False
 
 
-def put(file: Any, stamp: Lines | Notes) -> None:
+def put(file: Any, stamp: Lines | Notes | Work, replaces: bool = True) -> None:
+    flags = 0 if replaces else os.XATTR_CREATE
     with contextlib.suppress(OSError, ValueError):  # Some file systems have no such attributes.
-        os.setxattr(file, _attribute_of(type(stamp)), msgspec.json.encode(stamp))
+        os.setxattr(file, _attribute_of(type(stamp)), msgspec.json.encode(stamp), flags)
 
 
-def is_by(stamp: Lines | Notes, writer: str) -> bool:
+def is_by(stamp: Lines | Notes | Work, writer: str) -> bool:
     return not set(stamp.writer.split("+")).isdisjoint(writer.split("+"))
 
 

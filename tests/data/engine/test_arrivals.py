@@ -72,10 +72,10 @@ def parquet(value):
         ("a", 1, "written", "", [0, 1], ""),
         ("a", 2, "written", "", [0, 1], "brings other files"),
         ("b", 2, "written", "", [0, 1, 2], ""),
-        ("b", 2, "", "", [0, 1], ""),
-        ("b", 2, "", "os.system('true')", [0, 1], "in/b.parquet. The program would now have started"),
+        ("b", 2, "", "", [0, 1], "brings other files"),
+        ("b", 2, "", "os.system('true')", [0, 1], "brings other files"),
     ],
-    ids=["put again", "replaced", "grown", "left out", "left out and marked"],
+    ids=["put again", "replaced", "grown", "above a run", "above a run and a mark"],
 )
 def test_an_append_from_s3(shared_cluster, s3_store, tmp_path, name, value, stop, below, rows, refusal):
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)

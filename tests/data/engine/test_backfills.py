@@ -231,6 +231,7 @@ point("written")
 dl.train(lose, workers=1)
 {}
 """
+STAGED = GROWN.replace("append(", "write(")
 DATABASE = "import sqlite3; sqlite3.connect(HERE / 'marks.db').close()"
 
 
@@ -253,30 +254,41 @@ DATABASE = "import sqlite3; sqlite3.connect(HERE / 'marks.db').close()"
     ],
     ids=["no marks", "deleted", "listed", "child", "database", "connection", "file", "child of a worker"],
 )
-def test_a_file_that_an_append_leaves_out_is_not_marked(
-    shared_cluster, tmp_path, above, below, stop, refusal
-):
+def test_a_file_that_a_write_leaves_out_is_not_marked(shared_cluster, tmp_path, above, below, stop, refusal):
     arrive(tmp_path, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
-    job = run(shared_cluster, tmp_path, GROWN.format(above, below), "loss", stop)
+    job = run(shared_cluster, tmp_path, STAGED.format(above, below), "loss", stop)
     assert bool(job.returncode) == bool(refusal) and refusal in job.output, job.output
     is_refused_at_the_write = above == DATABASE or "listdir" in above
     assert ("leaves out files" in job.output) != is_refused_at_the_write and (
         tmp_path / "in/b.parquet"
     ).exists()
+    assert rows_in(tmp_path) == [1, 2]
+
+
+@pytest.mark.parametrize("call", ["{}", "dl.get(dl.remote(lambda: {}).remote())"], ids=["program", "task"])
+@pytest.mark.parametrize("has_once", [False, True])
+def test_no_append_above_an_unfinished_run_leaves_a_new_file_out(shared_cluster, tmp_path, call, has_once):
+    arrive(tmp_path, a=[1, 2])
+    pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
+    listing = "files = dl.once('input', lambda: sorted(HERE.glob('in/*')))" * has_once
+    call = call.format('append(dl.read_parquet(files), "out")' if has_once else 'append(read("in"), "out")')
+    program = GROWN.format(listing, DATABASE * has_once).replace('append(read("in"), "out")', call)
+    job = run(shared_cluster, tmp_path, program, "loss", "")
+    assert bool(job.returncode) == ("Nothing was written" in job.output) != has_once, job.output
     assert rows_in(tmp_path) == [0, 1, 2]
 
 
 def test_no_child_gets_to_delete_a_left_out_file_and_the_advice_works(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1, 2])
     pl.DataFrame({"v": [0]}).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
-    program = GROWN.format("", "os.system(f'rm {HERE}/in/*')")
+    program = STAGED.format("", "os.system(f'rm {HERE}/in/*')")
     job = run(shared_cluster, tmp_path, program, "loss", "")
     assert job.returncode and "move the new files away" in job.output, job.output
     (tmp_path / "in/b.parquet").rename(tmp_path / "b.parquet")
     (tmp_path / "began").unlink()  # Or it would come again.
     job = run(shared_cluster, tmp_path, program, "loss", "")
-    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
+    assert not job.returncode and rows_in(tmp_path) == [1, 2], job.output
 
 
 @pytest.mark.parametrize(

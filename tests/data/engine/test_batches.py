@@ -215,6 +215,28 @@ def test_a_function_may_fill_one_array_again_and_again(connected, shape):
     assert np.array_equal(got, np.concatenate([np.full(shape, each) for each in range(3)]))
 
 
+@pytest.mark.parametrize(
+    "column",
+    [
+        lambda values: pl.Series(values.view("f8"), nan_to_null=True),
+        lambda values: pl.Series(values.reshape(-1, 2), dtype=pl.List(pl.Int64)),
+        lambda values: pl.Series(values.reshape(1, 2, -1)),
+        lambda values: pl.DataFrame({"a": values}).to_struct(),
+        lambda values: pl.DataFrame({"a": values}).to_struct().implode(),
+        lambda values: pl.Series(values).cast(pl.Datetime),
+        lambda values: pl.concat([pl.Series(values[:4]), pl.Series(values[4:])]),
+    ],
+    ids=["nulls", "lists", "one array", "structs", "one list of structs", "times", "two chunks"],
+)
+def test_so_it_may_under_a_column_of_any_kind(connected, column):
+    def fill(_):
+        values = np.full(8, -1)  # As a float, that is a NaN.
+        for values[1:] in range(3):
+            yield column(values).to_frame("v")
+
+    assert dl.range(1).map_batches(fill).collect().rows() == [row for f in fill(None) for row in f.rows()]
+
+
 def test_a_function_may_fill_a_large_array_again(connected):
     def fill(_):
         values = np.zeros(5_000_001)
@@ -224,3 +246,8 @@ def test_a_function_may_fill_a_large_array_again(connected):
     rows = dl.range(1).map_batches(fill).map_batches(lambda frame: frame.head(1))
     assert rows.collect()["v"].unique().sort().to_list() == [0, 1, 2]
     assert dl.range(1).map_batches(fill).collect()["v"].sum() == 3 * 5_000_001
+
+
+def test_a_functions_column_may_be_named_like_a_pattern(connected):
+    rows = dl.range(1).map_batches(lambda _: pl.DataFrame({"^a$": [1]}))
+    assert rows.collect().to_dicts() == [{"^a$": 1}]

@@ -1,7 +1,10 @@
 """While machines keep being lost, a shuffle's maps get second copies."""
 
+import pytest
+
 from drumline.runtime.nodes.health import ABSENCE_MEMORY_S, NodeHealth
 from tests.data.engine.test_recovery import go, start
+from tests.support.waiting import wait_for
 from tests.training.restarting import answer_of
 
 
@@ -58,3 +61,25 @@ again or os.kill(os.getpid(), signal.SIGKILL)
 answer(len(stage.needs) - len(stage.seconds))
 """
     assert answer_of(make_cluster(nodes=3, slots=2, zones=3), program) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no task goes on from where it was lost")
+def test_a_query_ends_or_fails_though_no_machine_outlasts_one_of_its_tasks(make_cluster):
+    source = """
+        import time, polars as pl, drumline as dl
+        from drumline.runtime.context import current_worker
+
+        def long(frame):
+            print("works on", current_worker().node.id, flush=True)
+            time.sleep(600)
+
+        dl.range(1, 1).map_batches(long, schema={"id": pl.Int64}).collect()
+    """
+    program = (cluster := make_cluster(nodes=2, slots=1)).start(source)
+    for loss in range(20):
+        wait_for(lambda at=loss: program.output.count("works on") > at or program.returncode is not None)
+        if program.returncode is not None:
+            return
+        cluster.kill(program.output.rpartition("works on")[2].split()[0])
+        cluster.up()
+    raise AssertionError("it still runs")

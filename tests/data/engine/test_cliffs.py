@@ -14,6 +14,7 @@ from drumline.data.planner import aggregates, planner
 from drumline.data.planner import joins as join_planning
 from drumline.data.planner.nested_aggregates import with_inner_values
 from drumline.data.versions import Version
+from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -266,7 +267,7 @@ def test_a_loop_of_materialize_keeps_two_versions_and_can_make_the_others_again(
     for _ in range(6):
         rows = rows.group_by("id").agg(c("x").sum() + 1).materialize()
         results.append(rows.plan.result)
-    assert stored_versions(results) == [False] * 4 + [True] * 2
+    wait_for(lambda: stored_versions(results) == [False] * 4 + [True] * 2, "two stored versions")
 
     async def lose_all():
         engine = results[0].query.engine
@@ -277,7 +278,7 @@ def test_a_loop_of_materialize_keeps_two_versions_and_can_make_the_others_again(
 
     dl.connect().run(lose_all())
     assert rows.sort("id").collect()["x"].to_list() == list(range(6, 1006))
-    assert stored_versions(results) == [False] * 4 + [True] * 2
+    wait_for(lambda: stored_versions(results) == [False] * 4 + [True] * 2, "two stored versions")
 
 
 def test_a_version_that_the_program_still_names_stays():

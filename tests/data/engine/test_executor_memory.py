@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 import weakref
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
@@ -12,6 +13,7 @@ import drumline as dl
 from drumline.data.operators import allocators, ranks, steps
 from drumline.data.operators.batching import rebatched, transform
 from drumline.data.planner.nested_aggregates import Rank, filtered_rows, mode_operand
+from drumline.data.versions import CURRENT
 
 c = pl.col
 
@@ -58,7 +60,8 @@ def test_a_function_keeps_no_frame_while_the_next_is_made():
         return watched(pl.DataFrame({"x": [at]}))
 
     call = steps.CallFunction("watched", watched, None, keep_frames=True)
-    assert list(transform(pl.DataFrame.item, call(None, transform(make, range(3))))) == [0, 1, 2]
+    context = SimpleNamespace(version=CURRENT)
+    assert list(transform(pl.DataFrame.item, call(context, transform(make, range(3))))) == [0, 1, 2]
 
 
 def test_a_chain_of_steps_keeps_no_frame_that_it_has_passed_on():

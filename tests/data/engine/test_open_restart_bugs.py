@@ -5,10 +5,10 @@ import json
 import polars as pl
 import pytest
 
-from tests.data.engine.test_backfills import GROWN, arrive, rows_in
+from tests.data.engine.test_backfills import GROWN, STAGED, arrive, rows_in
 from tests.data.engine.test_replaced_writers import column
 from tests.data.engine.test_rewrites_in_a_gang import resuming
-from tests.data.engine.test_stopped_programs import run
+from tests.data.engine.test_stopped_programs import retry, run
 from tests.training.test_rerun_gaps import open_bug
 
 
@@ -26,7 +26,6 @@ def is_refused(job):
     return job.returncode and "ResumeError" in job.output
 
 
-@open_bug("a listing by native code is not seen")
 def test_input_that_native_code_has_listed_is_not_left_out(shared_cluster, tmp_path, table):
     listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
     job = run(shared_cluster, tmp_path, GROWN.format(listing, ""), "loss", "")
@@ -47,21 +46,22 @@ point("taken")
     assert is_refused(job) or rows_in(tmp_path) == [seen(tmp_path)["id"]]
 
 
-@open_bug("another library's read gets the rewritten rows")
-def test_polars_reads_the_first_rows_above_a_finished_rewrite(shared_cluster, tmp_path):
-    arrive(tmp_path, a=[10.0, 30.0])
-    program = """
-seen["mean"] = mean = pl.read_parquet(HERE / "in/*.parquet")["v"].mean()
-dl.once("centre", lambda: write(read("in").with_columns(c("v") - mean), "in"))
-point("written")
-"""
-    job = run(shared_cluster, tmp_path, program, "loss", "written")
-    assert is_refused(job) or seen(tmp_path) == {"mean": 20}
+@open_bug("a listing by native code is not seen")
+def test_input_that_native_code_has_listed_is_not_left_out_of_an_overwrite(shared_cluster, tmp_path, table):
+    listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
+    job = run(shared_cluster, tmp_path, STAGED.format(listing, ""), "loss", "")
+    assert is_refused(job) or rows_in(tmp_path) == seen(tmp_path)["done"]
 
 
 @open_bug("the child might mark the new file as done")
 def test_a_harmless_child_may_follow_a_write_that_left_input_out(shared_cluster, tmp_path, table):
-    job = run(shared_cluster, tmp_path, GROWN.format("", "os.system('true')"), "loss", "")
+    job = run(shared_cluster, tmp_path, STAGED.format("", "os.system('true')"), "loss", "")
+    assert not job.returncode, job.output
+
+
+@open_bug("the program might mark the new file as done")
+def test_a_run_goes_on_though_an_append_above_it_has_new_input(shared_cluster, tmp_path, table):
+    job = run(shared_cluster, tmp_path, GROWN.format("", ""), "loss", "")
     assert not job.returncode, job.output
 
 
@@ -113,12 +113,15 @@ append(dl.read_parquet(files), "out"), [each.unlink(missing_ok=True) for each in
     assert not job.returncode, job.output
 
 
-@open_bug("only the opens of that folder on the job's hosts are seen")
-def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, tmp_path):
+UNSEEN = open_bug("only the opens of that folder on the job's hosts are seen")
+
+
+@pytest.mark.parametrize("is_edited", [False, pytest.param(True, marks=UNSEEN)])
+def test_rows_that_were_read_unseen_are_not_written_back_twice(shared_cluster, tmp_path, is_edited):
     pl.select(v=1).write_parquet(tmp_path / "out/first.parquet", mkdir=True)
     program = """
 os.link(next(HERE.glob("out/*.parquet")), servers_view := HERE / os.environ["DRUMLINE_ATTEMPT"])
 write(dl.from_polars(pl.read_parquet(servers_view) * 2), "out"), point("written")
 """
-    run(shared_cluster, tmp_path, program, "retry", "written")
+    retry(shared_cluster, tmp_path, program, "written", is_edited)
     assert rows_in(tmp_path) == [2]

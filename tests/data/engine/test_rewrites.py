@@ -99,11 +99,10 @@ def test_a_restarted_programs_compaction_takes_in_the_files_that_have_come(share
         ("double(); another_program_compacts(); die_once()", True, 2),
         ("dl.once('a', lambda: (double(), another_program_compacts(), die_once()))", True, 2),
         ("is_first('began') or another_program_compacts(); double(); die_once()", True, 2),
-        pytest.param(
+        (
             "produce('first') if is_first('began') else another_program_compacts(); double(); die_once()",
             True,
             2,
-            marks=pytest.mark.xfail(strict=True, reason="the program seems to fill it in every attempt"),
         ),
         ("is_first('began') or a_drumline_program_compacts(); double(); die_once()", False, 2),
         ("compact(); another_program_compacts(); die_once()", False, 1),

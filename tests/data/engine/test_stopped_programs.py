@@ -114,6 +114,13 @@ def run(cluster, folder, program, way, stops):
     return job
 
 
+def retry(cluster, folder, program, stop, is_edited):
+    for edit in "", "# Mended.\n" * is_edited:
+        source, options = STEPS + edit + program + END, [f"--key={folder.name}"]
+        job = submit(cluster, source, folder, "retry", stop, options=options, check=False)
+    return job
+
+
 def kept(value, has_once):
     return f"dl.once('value', lambda: {value})" if has_once else value
 
@@ -160,7 +167,7 @@ sys.exit(3)
 def test_a_retry_does_not_apply_a_change_twice_that_goes_through_polars(shared_cluster, tmp_path):
     begin(tmp_path)
     program = "write(dl.from_polars(pl.read_parquet(HERE / 'out') * 2), 'out'); point('1a')"
-    assert "Nothing was written" in run(shared_cluster, tmp_path, program, "retry", "1a").output
+    assert "Nothing was written" in retry(shared_cluster, tmp_path, program, "1a", is_edited=True).output
     assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [2]
 
 
@@ -176,7 +183,7 @@ pl.select(v=6 if is_first("began") else 7).write_parquet(HERE / "in/a.parquet", 
 write(dl.from_polars(dl.get(dl.remote(lambda: pl.read_parquet(HERE / "{source}") * 2).remote())), "out")
 point("1a")
 """
-    job = run(shared_cluster, tmp_path, program, "retry", "1a")
+    job = retry(shared_cluster, tmp_path, program, "1a", is_edited=True)
     assert pl.read_parquet(tmp_path / "out")["v"].to_list() == [value], job.output
     assert ("Nothing was written" in job.output) == is_refused
 

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from polars.testing import assert_frame_equal
+from pyiceberg.io.pyarrow import StatsAggregator
 
 import drumline as dl
 from tests.data.lake import tables
@@ -232,3 +233,13 @@ def test_a_text_with_the_last_characters_is_not_pruned(tmp_path):
     text = "a" * 15 + "\U0010ffff" * 5
     deltalake.write_deltalake(tmp_path, frame := pl.DataFrame({"id": 0, "text": text}))
     check(dl.read_delta(tmp_path), frame, [pl.col("text") == text])
+
+
+def test_an_iceberg_time_is_not_pruned_by_a_bound_that_was_cut_to_milliseconds(tmp_path, monkeypatch):
+    def as_uniform(self, value, serialize=StatsAggregator.serialize):
+        return serialize(self, value.replace(microsecond=1000) if isinstance(value, dt.datetime) else value)
+
+    monkeypatch.setattr(StatsAggregator, "serialize", as_uniform)
+    frame = pl.DataFrame({"id": 0, "at": (at := dt.datetime(2027, 1, 1, 0, 0, 0, 1999))})
+    (table := tables.iceberg_table(tmp_path, frame)).append(frame.to_arrow())
+    check(dl.read_iceberg(table), frame, [pl.col("at") == at, pl.col("at") >= at])

@@ -7,6 +7,7 @@ from tests.faults.hosts import CLIENT
 from tests.faults.injector import RESET_SHARES, RESETS_PER_S
 from tests.faults.schedule import TIGHT
 from tests.faults.trial import Trial
+from tests.support.waiting import wait_for
 
 MOST_RESETS = 150  # On a loaded host, the jobs then finish in peace.
 
@@ -17,8 +18,7 @@ def test_two_gangs_keep_their_rows_and_bits_and_leave_the_stores_empty(make_host
         Trial(hosts, short_job, every=40) as main,
         Trial(hosts, short_job, name="second", submitted=True, every=40) as second,
     ):
-        # A reset can restart a gang, and the promises hold only within `max_restarts`.
-        trials = [each.start(f"--max-restarts={MOST_RESETS}") for each in (main, second)]
+        trials = [each.start() for each in (main, second)]
         for _ in range(MOST_RESETS):
             if all(each.program.returncode is not None for each in trials):
                 break
@@ -29,3 +29,25 @@ def test_two_gangs_keep_their_rows_and_bits_and_leave_the_stores_empty(make_host
         for each in trials:
             each.finish().check()
     hosts.wait_for_status(lambda now: not any(n["store_bytes"] or n["spilled_bytes"] for n in now["nodes"]))
+
+
+def test_resets_of_whole_hosts_spend_no_restart_but_a_nodes_death_does(make_hosts):
+    source = """
+        import time, drumline as dl
+
+        def fit(gang):
+            gang.barrier()
+            print(f"generation {gang.generation} trains", flush=True)
+            while True:
+                gang.barrier()
+                time.sleep(0.05)
+
+        dl.train(fit, workers=3, max_restarts=0)
+    """
+    program = (hosts := make_hosts(nodes=3, slots=1)).start(source)
+    for generation, machine in enumerate(["n0", CLIENT, "n1", "n2"]):
+        program.wait_for_output(f"generation {generation} trains")
+        hosts.namespace(machine).reset(hosts.namespace(machine).connections())
+    program.wait_for_output("generation 4 trains")
+    hosts.kill("n1")
+    wait_for(lambda: "used up its restarts" in program.stderr, "the run to fail")

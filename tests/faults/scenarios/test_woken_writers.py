@@ -558,3 +558,27 @@ def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
     wait_for(lambda: not is_running(child), "it to end")
     cluster.resume(node)
     assert not (work / "saved").exists()
+
+
+NO_FILTERS = """
+from drumline import seccomp
+def refuse(*_):
+    raise OSError("this kernel has no seccomp")
+seccomp._load = refuse
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the warden's next search would find it")
+def test_without_seccomp_a_child_that_has_just_left_its_group_has_ended_too(make_cluster):
+    cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH + NO_FILTERS)
+    job, child, node = start_late_child(cluster)
+    try:
+        (cluster.work / "go").touch()
+        wait_for(lambda: os.getsid(child.pid) == child.pid, "the child to leave")
+        cluster.pause(node)
+        job.wait()
+        assert not is_running(child.pid)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            child.kill()
+        cluster.resume(node)

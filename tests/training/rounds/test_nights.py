@@ -153,6 +153,9 @@ def test_a_night_is_right_or_refused(shared_cluster, tmp_path, seed):
             must_go_on = stop == "training" and (kept == ALL_KEYS or (way == "loss" and not is_retry))
             assert seen["start"] == 2 or not must_go_on
             break
-        has_deleted_its_input = "files" in kept and not (tmp_path / "in/1.parquet").exists()
-        stops = "ResumeError|no input" + "|[Nn]o such file" * has_deleted_its_input
-        assert kept != ALL_KEYS and re.search(stops, job.output)
+        assert kept != ALL_KEYS
+        if not re.search("ResumeError|^no input$", job.output, re.MULTILINE):
+            # No reader can open a recorded listing whose files the program has deleted.
+            assert "files" in kept and MARKS[1] in marks and not (tmp_path / "in/1.parquet").exists()
+            error = "FileNotFoundError" if READS[1] in night else "drumline.errors.InputError"
+            assert re.search(f"^{error}: .*/in/1.parquet", job.output, re.MULTILINE)

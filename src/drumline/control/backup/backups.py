@@ -11,6 +11,7 @@ from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise, 
 from drumline.control.backup.contents import Contents, by_name, version_of, wanted_of
 from drumline.control.backup.failures import RETRY_S, Failures
 from drumline.control.effects import NotYet
+from drumline.control.keys import digests_of
 from drumline.control.schema import BackupRecord, Restored, RunRecord, number_of
 from drumline.control.state import ClusterState
 from drumline.protocol import backup_messages as messages
@@ -127,8 +128,15 @@ class Backups:
 
     def wanted(self) -> dict[str, list[RunRecord]]:
         """The runs that belong in the backup, by name."""
-        going_on = {id for id, job in self._state.jobs.all.items() if job.record.has_open_key}
-        return {name: wanted_of(runs, going_on) for name, runs in by_name(self._runs.all).items()}
+        return {name: wanted_of(runs, self._open_key) for name, runs in by_name(self._runs.all).items()}
+
+    def _open_key(self, record: RunRecord) -> str:
+        """The digest of the unfinished key under which a run was trained, on any cluster. Empty if none."""
+        if job := self._state.jobs.all.get(record.parent or record.job):
+            key, program = job.record.user_key, job.record.program
+            return digests_of(key, program)[0] if key and program and job.record.has_open_key else ""
+        key = record.restored.key if record.restored else ""
+        return key if self.view and key in self.view.listing.logs else ""
 
     def left_out(self) -> list[str]:
         kept = {record.id for records in self.wanted().values() for record in records}
@@ -454,6 +462,7 @@ class Backups:
             started_at=record.started_at,
             ranked_at=record.ranked_at,
             ended_at=record.ended_at,
+            key=self._open_key(record),
             copied_at=self._state.events.wall_clock(),
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
@@ -479,5 +488,7 @@ def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:
     record.generations, record.processor = run.generations, run.processor
     record.started_at, record.ended_at = run.started_at, run.ended_at
     record.ranked_at = run.ranked_at
-    record.restored = Restored(copy.folder, run.copied_at, was_running=not copy.version.has_ended)
+    record.restored = Restored(
+        copy.folder, run.copied_at, was_running=not copy.version.has_ended, key=run.key
+    )
     return record

@@ -1,7 +1,7 @@
 """What a listing of the backup means, beside the runs' records: what is copied, and what may go."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -149,7 +149,7 @@ def by_name(runs: dict[str, GangRun]) -> dict[str, dict[str, GangRun]]:
     return named
 
 
-def wanted_of(runs: dict[str, GangRun], going_on: Collection[str]) -> list[RunRecord]:
+def wanted_of(runs: dict[str, GangRun], open_key: Callable[[RunRecord], str]) -> list[RunRecord]:
     """The runs that a name can mean, now or once its running ones have ended.
 
     A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
@@ -158,10 +158,10 @@ def wanted_of(runs: dict[str, GangRun], going_on: Collection[str]) -> list[RunRe
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]
     running = [gang for gang in trained if gang.record.state == "open"]
-    if trained and (job := trained[-1].record.job) in going_on:
+    if trained and (key := open_key(trained[-1].record)):
         # Its retry comes by each of its stages, and by the run that the name meant before them.
-        running += [gang for gang in finished if gang.record.job != job][-1:]
-        running += [gang for gang in saved if gang.record.job == job]
+        running += [gang for gang in finished if open_key(gang.record) != key][-1:]
+        running += [gang for gang in saved if open_key(gang.record) == key]
     if all(gang.record.restored for gang in finished):  # Those that the last cluster's loss cut short.
         running += [gang for gang in saved if gang.record.restored and gang.record.restored.was_running]
     chosen = oldest_first([*(finished[-FINISHED_RUNS_KEPT:] or saved[-1:]), *running, *trained[-1:]])

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from drumline.data.io.s3_client import MOST_DELETIONS, REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError, ExistsError
 from drumline.durable import make_folder, sync
+from drumline.unwatched import unwatched
 
 
 class NotStoredError(BadKeysError):
@@ -58,6 +59,14 @@ class Destination:
             for item in self.s3.list(folder, recursive)
             if isinstance(item, str) or not item.path.endswith("/")
         ]
+
+    def folders_in(self, parent: str) -> list[str]:
+        """Their names. It is for a folder above the table, so it counts as no function's listing."""
+        if self.s3:
+            return [os.path.basename(each.path) for each in self.entries(parent) if each.is_folder]
+        with contextlib.suppress(FileNotFoundError), unwatched(parent) as path, os.scandir(path) as entries:
+            return [each.name for each in entries if each.is_dir(follow_symlinks=False)]
+        return []
 
     def is_link_to_folder(self, entry: Entry) -> bool:
         return not self.s3 and entry.version is None and os.path.isdir(entry.path)

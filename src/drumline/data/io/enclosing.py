@@ -10,6 +10,7 @@ from itertools import chain
 from posixpath import basename, dirname
 from typing import NamedTuple
 
+from drumline import unwatched
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.written_names import STAGING
@@ -86,9 +87,8 @@ class Enclosing:
                 found = self._s3.list(folder, False, STAGING)
                 return [each.removeprefix(SCHEME) for each in found if isinstance(each, str)]
             if not os.stat(folder).st_mode & stat.S_ISVTX:  # Anyone could leave a plan in `/tmp`.
-                paths = (
-                    os.path.join(folder, name) for name in os.listdir(folder) if name.startswith(STAGING)
-                )
+                names = unwatched.names_in(folder)
+                paths = (os.path.join(folder, name) for name in names if name.startswith(STAGING))
                 return [path for path in paths if os.access(path, os.R_OK | os.W_OK)]
         return []
 

@@ -24,6 +24,7 @@ from drumline.data.io.hive import (
     partition_values,
 )
 from drumline.data.io.listing import Listing, Portion, cut
+from drumline.data.io.open_writers import OpenWriters
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
 from drumline.data.io.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
@@ -54,7 +55,10 @@ class FileSource:
 
     fixed_blocks = False
 
-    def __init__(self, listing: Listing, format: Format, options: SchemaOptions) -> None:
+    def __init__(
+        self, listing: Listing, format: Format, options: SchemaOptions, refuses_open: bool = False
+    ) -> None:
+        self._refuses_open = refuses_open and listing.storage.is_local
         self._listing, self.storage, self.format = listing, listing.storage, format
         self.operator = self.identity = format.operator
         self._path_column, self.is_columnar = options.path_column, format.is_columnar
@@ -325,6 +329,7 @@ class FileSource:
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
         tests = self._folder_tests(predicate, options)
         calls_function = predicate is not None and has_function(predicate)
+        writers = OpenWriters()
 
         def origin(portion: Portion) -> tuple[str, str]:
             folder = _folder(portion.file) if self.hive else ""
@@ -351,7 +356,11 @@ class FileSource:
                 self._reads_folders,
                 calls_function,
             )
-            yield from self.format.read(list(run), request)
+            wanted = list(run)
+            if self._refuses_open:
+                for each in dict.fromkeys(portion.file.path for portion in wanted):
+                    writers.check(each)
+            yield from self.format.read(wanted, request)
 
 
 def _folder(file: File) -> str:

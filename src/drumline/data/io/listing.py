@@ -170,15 +170,13 @@ class Listing:
         files, roots = [], set()
         for path in self.named:
             is_pattern = self._glob and WILDCARD.search(path) is not None
-            may_be_name = self.storage.is_local or not is_pattern or "[" in path
+            may_be_name = not (is_pattern and isinstance(self.storage, S3Storage)) or self.storage.shows(path)
             file = self.storage.find(path) if may_be_name else None
             may_be_folder = file and not self.storage.is_local and (not file.size or path in self._slashed)
             if file and not (may_be_folder and search.is_folder(path)):
                 files.append(file)
                 continue
-            root, found = path, []
-            if self.storage.is_local or not is_pattern or (may_be_name and search.is_folder(path)):
-                found = search.find(path, [], self._leftovers)
+            root, found = path, search.find(path, [], self._leftovers) if may_be_name else []
             if not found and is_pattern:
                 root = WILDCARD.split(path)[0].rpartition("/")[0]
                 found = search.find(root, path[len(root) + 1 :].split("/"), self._leftovers)

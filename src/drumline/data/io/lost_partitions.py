@@ -9,7 +9,7 @@ from posixpath import dirname
 from drumline.data.io.enclosing import upwards
 from drumline.data.io.folders import FolderSearch
 from drumline.data.io.receipts import home_of, is_within, receipt_at
-from drumline.data.io.slips import digest_of, is_later_folder
+from drumline.data.io.slips import digest_of, is_later_folder, is_marked_by
 from drumline.data.io.storage import File, Inode
 from drumline.data.io.written_names import written_by
 
@@ -27,17 +27,18 @@ def lost_partitions(search: FolderSearch, files: Collection[File], named: Collec
     replaced = {(slip.folder, slip.replaced) for slip in slips}
     filled = {slip.folder for slip in slips if slip.parts and not slip.partition and slip[:2] not in replaced}
     noted = {(slip.write, slip.partition) for slip in slips}
+    with_slips, emptied = {slip.write for slip in slips}, {slip.folder for slip in slips if not slip.parts}
     for folder in empty:
         # Each has replaced those before it, which lie further in.
         writes = list(accumulate((newest[each][0] for each in upwards(folder) if each in newest), max))
-        is_noted = any((each.write, digest_of(folder, each.folder)) in noted for each in writes)
+        noting = [each for each in writes if (each.write, digest_of(folder, each.folder)) in noted]
         if (
             folder in filled
-            or (is_noted and not is_later_folder(folder))
+            or any(not is_later_folder(folder, newest[each.folder][1].path) for each in noting)
+            or any(is_marked_by(folder, each.write) for each in writes[-1:] if each.write in with_slips)
             or (writes and writes[-1].folder == folder)
         ):
             yield f"{folder} has none of the files that write_parquet put there, {_ADVICE}"
-    with_slips, emptied = {slip.write for slip in slips}, {slip.folder for slip in slips if not slip.parts}
     for table, (receipt, file) in newest.items():
         if not (wanted := receipt.spread.partitions) or not any(is_within(table, each) for each in named):
             continue

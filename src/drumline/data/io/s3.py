@@ -11,7 +11,7 @@ from typing import Any
 
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.s3_client import S3Client
-from drumline.data.io.s3_errors import BadKeysError, BusyError, NotFoundError, S3Error
+from drumline.data.io.s3_errors import BadKeysError, BusyError, NoAnswerError, NotFoundError, S3Error
 from drumline.data.io.storage import BUFFER_BYTES, Contents, DeniedError, File, changed
 from drumline.errors import InputError
 
@@ -32,6 +32,18 @@ class S3Storage:
                     raise
                 return None
 
+    def shows(self, path: str) -> bool:
+        """Whether a file or folder has this name. A store or a policy may forbid a glob's characters."""
+        with blamed(path):
+            try:
+                folder, _, name = path.rpartition("/")
+                found = self.client.list(folder, recursive=False, start=name)
+                return any((each if isinstance(each, str) else each.path) == path for each in found)
+            except (BusyError, NoAnswerError):
+                raise
+            except S3Error:
+                return False
+
     def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Contents]:
         tree: dict[str, Contents] = defaultdict(lambda: Contents([], []), {folder: Contents([], [])})
 
@@ -45,6 +57,8 @@ class S3Storage:
                 if isinstance(item, str):
                     tree[folder].folders.append(item)
                     continue
+                if not item.path.startswith(f"{folder}/"):
+                    raise InputError(f"{folder}: the store lists {item.path} for it. Check its slashes.")
                 parent, _, name = item.path.rpartition("/")
                 add(parent).files.extend([item] if name else [])
         return tree

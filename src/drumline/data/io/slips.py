@@ -6,7 +6,6 @@ from a restore. On a disk the folder itself shows whether it was dropped, and th
 """
 
 import contextlib
-import errno
 import os
 import re
 from collections.abc import Iterable, Mapping
@@ -50,19 +49,29 @@ def digest_of(partition: str, table: str) -> str:
     return xxhash.xxh64_hexdigest(os.fsencode(partition[len(table) + 1 :]))
 
 
-def mark_folder(folder: str) -> None:
-    """On a disk a slip outlives its folder, so it must not speak for a later one of that name."""
+def mark(path: str, write: WriteId) -> None:
+    """On a disk a slip knows only a name. Its folder may get another, and a later folder may get this one."""
     with contextlib.suppress(OSError):
-        os.setxattr(folder, _ATTRIBUTE, b"")
+        os.setxattr(path, _ATTRIBUTE, _mark_of(write))
 
 
-def is_later_folder(folder: str) -> bool:
-    """False on a file system without extended attributes."""
-    try:
-        os.getxattr(folder, _ATTRIBUTE)
-    except OSError as error:
-        return error.errno == errno.ENODATA
-    return False
+def is_marked_by(folder: str, write: WriteId) -> bool:
+    return _mark_on(folder) == _mark_of(write)
+
+
+def is_later_folder(folder: str, receipt: str) -> bool:
+    """The receipt's mark shows that the file system, and any copying of the table, has kept the marks."""
+    return _mark_on(folder) is None and _mark_on(receipt) is not None
+
+
+def _mark_on(path: str) -> bytes | None:
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _ATTRIBUTE)
+    return None
+
+
+def _mark_of(write: WriteId) -> bytes:
+    return f"{write.attempt}-{write.tag}".encode()
 
 
 def slips_on_disk(write: WriteId, parts: Mapping[str, int], table: str) -> list[Slip]:

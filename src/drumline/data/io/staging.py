@@ -106,6 +106,13 @@ class Staging:
     def open(self) -> None:
         self.files.make_folder(self.path)
         self.files.write(self._path_of(OPEN), b"")
+        if (
+            self.files.s3
+            and (tidy := os.path.normpath(self.table)) != self.table
+            and OPEN not in self.names()
+        ):
+            self.files.delete(self._path_of(OPEN))
+            raise OSError(f"the store keeps such a name as {tidy}, so write to that. Nothing was written")
         self.files.write_draft(self._path_of(_READY_REFUSAL), os.path.basename(VERDICT), _REFUSAL)
         self.files.check_store(self._path_of("probe"))
 

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from functools import partial
 from itertools import count, takewhile
 from typing import Any
@@ -166,4 +167,8 @@ def _bounds(
         values = [None if each is None else from_bytes(fields[name].field_type, each) for each in stored]
         return pl.Series(values).cast(dtype)
 
-    return decoded(0), decoded(1)
+    high = decoded(1)
+    if dtype == pl.Datetime:  # Delta's UniForm takes its bounds from a log that cuts times to milliseconds.
+        later = high + timedelta(milliseconds=1)
+        high = later.set(later < high, None)  # The last time of all has wrapped round.
+    return decoded(0), high

@@ -127,12 +127,12 @@ class CallFunction:
         for frame in frames:
             if frame.is_empty() and context.position == 0 and self.declared is None:
                 with contextlib.suppress(TaskError):
-                    yield from (result.clear() for result in self._call(frame))
+                    yield from (result.clear() for result in self._call(context, frame))
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
                 given, largest = frame.slice(start, rows), 1
-                for result in self._call(given):
+                for result in self._call(context, given):
                     largest = max(largest, codec.size_of(result))
                     yield result
                     del result
@@ -148,14 +148,14 @@ class CallFunction:
         function: Callable[..., Any] = self.function() if is_class else self.function
         return function
 
-    def _call(self, frame: pl.DataFrame) -> Frames:
+    def _call(self, context: Context, frame: pl.DataFrame) -> Frames:
         for result in self._results(frame):
             if not isinstance(result, pl.DataFrame):
                 raise TaskError(
                     f"{self.label} must return a polars.DataFrame or yield several, not "
                     f"{type(result).__module__}.{type(result).__qualname__}"
                 )
-            result = _with_own_arrays(result)
+            result = _with_own_arrays(result) if context.version.copies_functions_frames else result
             if self.declared is None:
                 if result.width:
                     yield result
@@ -175,19 +175,12 @@ class CallFunction:
 
 def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
     """Polars shares a NumPy array's memory, which the function may fill again while small frames are held."""
-
-    def own(column: pl.Series) -> pl.Series:
-        item: Any = column.dtype
-        while isinstance(item, pl.Array):
-            item = item.inner
-        is_numpys = item.is_numeric() and item not in (pl.Decimal, pl.Int128, pl.UInt128)
-        if is_numpys and column.n_chunks() == 1 and not column.has_nulls():
-            with contextlib.suppress(RuntimeError):  # It has nulls within.
-                return pl.Series(column.name, column.to_numpy(allow_copy=False).copy(), column.dtype)
-        return column
-
-    is_small = frame.height and codec.size_of(frame) <= 4 * sizes.FRAME_BYTES
-    return pl.DataFrame({each.name: own(each) for each in frame}) if is_small else frame
+    if frame.is_empty() or codec.size_of(frame) > 4 * sizes.FRAME_BYTES:
+        return frame
+    rows = pl.Series(np.arange(frame.height, dtype=np.uint32))
+    kept = pl.String, pl.Binary, pl.Boolean, pl.Null, pl.Object  # None has NumPy's layout.
+    # Without its name, which `gather` could take for a pattern.
+    return pl.DataFrame({e.name: e if e.dtype in kept else e.alias("").gather(rows) for e in frame})
 
 
 def _rejoined(parts: Frames) -> Frames:

@@ -15,7 +15,7 @@ import xxhash
 from drumline.data.io.receipts import is_within
 from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
-from drumline.data.reruns.callers import quick_digest
+from drumline.data.reruns.callers import as_noted, quick_digest
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import draws, fresh, glances
 
@@ -61,7 +61,7 @@ def _forms(files: Sequence[File]) -> list[str]:
     fetched, are_few = _fetched(files), len(files) <= _MOST_FILES
     read = {file.path for file in fetched} if sum(e.size for e in fetched) <= _MOST_FETCHED_BYTES else set()
     read |= {file.path for file in files if are_few and file.size <= _MOST_BYTES}
-    contents = ((each.path, each.size, _content(each, each.path in read)) for each in files)
+    contents = ((each.path, each.size, _content(each, each.path in read)) for each in as_noted(files))
     if are_few:
         return [quick_digest([draws.without_scratch_names(path), *rest]) for path, *rest in contents]
     folder_of = functools.cache(draws.without_scratch_names)

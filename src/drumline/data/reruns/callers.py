@@ -11,15 +11,16 @@ import msgspec
 import xxhash
 
 from drumline.data.io.files import FileSource
+from drumline.data.io.included import as_pinned
 from drumline.data.io.listing import decode_pins
 from drumline.data.io.s3_client import SCHEME
-from drumline.data.io.storage import File
+from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
 from drumline.data.reruns.description import describe, digest_of, nodes_of
 from drumline.data.reruns.write_rules import Place, Step
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, job_release
 from drumline.runtime.reruns.places import Round, current_place
 from drumline.runtime.tasks import fresh_start, runner
 from drumline.runtime.tasks.client import worker_client
@@ -126,6 +127,10 @@ def listings_of(pinned: Pinned) -> Listings:
     return [(source, decode_pins(pin)) for source, pin in pins if isinstance(source, FileSource)]
 
 
+def s3_of(pinned: Pinned) -> Storage | None:
+    return next((each.storage for each, _ in listings_of(pinned) if not each.storage.is_local), None)
+
+
 def reads_of(sources: Sequence[list[File]]) -> Reads:
     """It is empty if none of them is a Parquet file."""
     folders = {
@@ -133,6 +138,11 @@ def reads_of(sources: Sequence[list[File]]) -> Reads:
     }
     real = {each if each.startswith(SCHEME) else os.path.realpath(each) for each in folders}
     return Reads(real, inputs_of(sources) if real else [])
+
+
+def as_noted(files: Sequence[File]) -> list[File]:
+    """Up to release 0.6.0, a job knew an included file by its copy."""
+    return as_pinned(list(files)) if (job_release() or 0) > 6 else list(files)
 
 
 def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
@@ -144,7 +154,7 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
         InputFiles(
             tag,
             quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
-            quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in own]),
+            quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in as_noted(own)]),
         )
         for (_, tag), own in groups.items()
     ]

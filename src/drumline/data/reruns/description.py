@@ -97,6 +97,14 @@ class _PartsDigester(CallDigester):
             self._name(named if isinstance(named, dict) else {})
         return map(_unnamed, parts)
 
+    def name_state(self, function: Any) -> None:
+        """Of an object that is called like a function."""
+        if isinstance(function, functools.partial):
+            self.name_state(function.func)
+        elif callable(function) and not isinstance(function, types.FunctionType | types.MethodType | type):
+            names = [*getattr(function, "__dict__", ()), *getattr(function, "__slots__", ())]
+            self._name({f"self.{name}": getattr(function, name, None) for name in names})
+
     def _name(self, values: Mapping[str, Any]) -> None:
         for name, value in values.items():
             if len(self.values) < _MOST_NAMES and not isinstance(
@@ -173,6 +181,7 @@ def digest_of(value: object) -> str:
 
 def parts_of(value: object) -> Parts:
     (digester := _PartsDigester()).digest(value)
+    digester.name_state(value)
     return Parts(digest_of(digester.code), digester.values, digester.texts, digester.compound)
 
 

@@ -139,13 +139,16 @@ class Harm:
 
     def _check_can_be_made_again(self, write: Earlier) -> None:
         may_be_mended = self._overwrite and self._is_retry_of(write)
+        # Otherwise nothing explains other rows from memory, and their input may have gone unseen.
+        is_edited = write.is_of_caller or write.note.above != self._new.above
+        is_edited |= self._history.log.has_begun_run
         pending, seen = [write.note.tag], set(self._origins)
         while pending:
             if (tag := pending.pop()) in seen:
                 continue
             seen.add(tag)
             old = self._history.notes[tag][1]
-            if cause := self._lack_of(old, may_be_mended):
+            if cause := self._lack_of(old, may_be_mended, is_edited):
                 raise ResumeError(
                     f"write_parquet: this code is running again, and {write.note.folder} has rows from "
                     f"{cause}. The call now brings other files or rows, and the first could not be made "
@@ -164,12 +167,14 @@ class Harm:
                 "taken out of the script. Any other retry trains the run anew"
             )
 
-    def _lack_of(self, old: WriteNote, may_be_mended: bool) -> str:
+    def _lack_of(self, old: WriteNote, may_be_mended: bool, is_edited: bool) -> str:
         if old.rows and not self._brings_rows_of(old):
             if not may_be_mended:
                 return "memory"
             if old.listed and old.listed.fate(()) == "gone":
                 return "memory, and a file that the program had listed has gone"
+            if not (is_edited or (old.listed and old.listed.marks)):
+                return "memory"
         if old.outside <= self._outside and (old.kind == "plain" or old.read is None):
             return ""
         if old.read is None:

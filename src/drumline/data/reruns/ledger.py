@@ -1,6 +1,7 @@
 """The program's record of the job's writes. Workers reach it through `ask`, so all have the same rules."""
 
 import functools
+import os
 import threading
 from collections.abc import Callable, Iterable
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
@@ -11,11 +12,12 @@ from drumline.data.io.receipts import GangMark, Receipt, is_within
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns import write_inputs
-from drumline.data.reruns.callers import Caller, InputFiles, Reads
+from drumline.data.reruns.callers import Caller, InputFiles, Reads, current_caller
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
 from drumline.data.reruns.harm import Harm
 from drumline.data.reruns.read_files import ReadFiles
+from drumline.data.reruns.remote_reads import RemoteReads
 from drumline.data.reruns.resumed_writes import lost_steps_write
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import (
@@ -23,8 +25,8 @@ from drumline.data.reruns.write_rules import (
     Earlier,
     Situation,
     WriteNote,
+    check_leaves_nothing_out,
     content_of,
-    is_equal_write,
     is_same_run,
     same_write,
     write_to_complete,
@@ -32,6 +34,7 @@ from drumline.data.reruns.write_rules import (
 from drumline.errors import ResumeError
 from drumline.runtime.context import in_worker
 from drumline.runtime.reruns import clock, own_marks
+from drumline.runtime.reruns.early_opens import check_unread
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end
 from drumline.runtime.session import Session
@@ -63,7 +66,6 @@ class Verdict(NamedTuple):
     own_tags: list[str] = []
     mark: GangMark = GangMark()
     may_differ: bool = False  # From the write that was made in its place.
-    first_files: set[str] | None = None  # The `outside` of that write, if this one has others.
 
 
 class Ledger:
@@ -71,6 +73,7 @@ class Ledger:
         self._log, self._lock = log, threading.RLock()
         self._history = WriteHistory(log)
         self._reads = EarlyReads(self._history)
+        self._remote = RemoteReads(self._history)
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
         self._taken_over: dict[str, object] = {}  # By the tag of another job's write, who last came to it.
         self._step_reads: dict[tuple[int, int], tuple[object, set[str]]] = {}  # By run and rank.
@@ -81,6 +84,7 @@ class Ledger:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
         if (step := call.caller.step) and step.run in self._log.trials:
             raise ResumeError("write_parquet: a new time or id in the training function may reach these rows")
+        self._remote.add(call.caller, call.reads.folders)
         with self._lock:
             if (tag := call.note.tag) not in self._verdicts:
                 self._verdicts[tag] = self._decide(call)
@@ -122,6 +126,28 @@ class Ledger:
         with self._lock:
             return any((step := e.place.step) and step.run == run for _, e in self._history.notes.values())
 
+    def rewritten_input(self, run: int, index: int) -> str:
+        with self._lock:
+            return self._remote.rewritten(run, index)
+
+    def undone_writes_of(self, run: int) -> list[WriteNote]:
+        with self._lock:
+            return self._history.undone(run, current_caller())
+
+    def has_appended_to(self, path: str) -> bool:
+        """Whether that file of a write has given way to a later write's, which are made from its rows."""
+        if not self.has_written(path) or os.path.exists(path):
+            return False
+        with self._lock:
+            notes, old = self._history.notes, self._history.notes[tag_in(path)][1]
+            tags = self.own_tags(
+                tag_in(name) for _, _, names in os.walk(old.folder) for name in names if is_part(f"/{name}")
+            )
+            heirs = (notes[tag][1] for tag in tags - {old.tag})
+            return any(
+                is_within(os.path.realpath(path), e.folder) and old in self._history.origins(e) for e in heirs
+            )
+
     def has_written(self, path: str) -> bool:
         return is_part(path) and tag_in(path) in self._history.notes
 
@@ -129,6 +155,7 @@ class Ledger:
         return {tag for tag in tags if tag in self._history.notes}
 
     def recorded_answer(self, caller: Caller, question: str, reads: Reads, has_code: bool) -> bytes | None:
+        self._remote.add(caller, reads.folders)
         with self._lock:
             self._read_in_step(caller).update(reads.folders)
             return self._reads.recorded(caller, question, reads, has_code)
@@ -163,12 +190,13 @@ class Ledger:
         if note.completes:
             history.come_to(history.seen_by(caller, note.completes), caller)
         elif found := same_write(self._as_copy(note, now), now):
+            check_leaves_nothing_out(found.note, note, now)
+            if self._log.is_unclaimed(found.number) and not note.rows:  # Rows from memory have been compared.
+                check_unread(found.number, note.folder)
             history.come_to(found, caller)
             self._reads.take_answers(note.folder)
         self._reads.check_not_misread(note)
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
-        if found and not is_equal_write(first := found.note, note):
-            return Verdict(True, first_files=None if note.outside <= first.outside else first.outside)
         if found or (lost and self._is_only_for_its_result(caller, now)):
             return Verdict(True)
         if note.kind == "rewrite":
@@ -257,11 +285,14 @@ def _few(forms: set[str]) -> set[str]:
 
 
 def _check_receipts_not_lost(new: WriteNote, lost: list[Earlier], receipts: list[Receipt]) -> None:
-    """Only a program that fills the folder in every attempt is taken to have deleted them itself."""
+    """A program may fill the folder in every attempt, but only the first rows are surely no result."""
     present = {each.write.tag for each in receipts}
+    # Release 0.6.0 took no digest.
+    has_first_rows = any(e.note.table_before == new.table_before != "" or not e.note.exact for e in lost)
+    is_refilled = not new.is_input_old and (bool(receipts) or has_first_rows)
     for old in (each.note for each in lost):
         is_same = (old.query, old.keys, old.place.step) == (new.query, new.keys, new.place.step)
-        if is_same and old.finished and old.tag not in present and (old.is_input_old or new.is_input_old):
+        if is_same and old.finished and old.tag not in present and (old.is_input_old or not is_refilled):
             raise ResumeError(
                 f"write_parquet: this job has already changed the rows of {new.folder} in place, and others "
                 "have replaced those files since, with their receipts. They may hold its result, or new "

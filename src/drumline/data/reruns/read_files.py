@@ -16,11 +16,12 @@ from drumline.data.io.s3_client import SCHEME
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part
 from drumline.errors import InputError
-from drumline.runtime.reruns import fresh, glances
-from drumline.runtime.reruns.files import entries_of
+from drumline.runtime.reruns import draws, glances
+from drumline.runtime.reruns.file_watcher import MOST_FILES
+from drumline.runtime.reruns.files import changed_at, entries_of
 from drumline.runtime.reruns.uses import is_sent
 
-_MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
+MOST_MARKS, _MOST_FOLDERS = 4096, 64  # So that a note stays small.
 _SAMPLED_FOLDERS, _SAMPLED_FILES = 8, 16
 _NAME_BYTES, _MARK_BYTES = 8, 14
 
@@ -45,14 +46,20 @@ class ReadFiles(Struct, frozen=True, array_like=True):
             top = "".join(f"{names[0]}/" for names in itertools.takewhile(lambda e: len(set(e)) == 1, levels))
             folders = [] if top in ("", "/", SCHEME) else [top]
         marks, newest_ns = _marks(files), max((each.modified_ns for each in files), default=0)
-        return cls(folders, b"".join(sorted(marks)) * (len(marks) <= _MOST_MARKS), _digest(marks), newest_ns)
+        return cls(folders, b"".join(sorted(marks)) * (len(marks) <= MOST_MARKS), _digest(marks), newest_ns)
 
     @classmethod
     def beside(cls, table: str) -> "ReadFiles":
         """Some files of the other folders that the program has listed. Rows in memory may come from them."""
-        samples = (_sample(each) for each in glances.listed_folders() if not is_within(each, table))
+        samples = (_sample(e, changed_at(e)) for e in glances.listed_folders() if not is_within(e, table))
         found = itertools.chain(*itertools.islice(filter(None, samples), _SAMPLED_FOLDERS))
-        return cls.of([file for file in found if os.path.exists(file.path)])
+        return cls.lasting([file for file in found if os.path.exists(file.path)])
+
+    @classmethod
+    def lasting(cls, files: Sequence[File]) -> "ReadFiles":
+        """The first few thousand, without those that the job names anew each time that it makes them."""
+        named = [each for each in files if not is_part(each.path)]
+        return cls.of([each for each in named[:MOST_MARKS] if not any(draws.drawn_in(each.path))])
 
     def fate(self, listed: Sequence[File], s3: Storage | None = None) -> Fate:
         """A file that is not among the `listed`, and cannot be looked for, counts as gone."""
@@ -87,14 +94,13 @@ class ReadFiles(Struct, frozen=True, array_like=True):
                         yield File(path, (status := os.stat(path)).st_size, status.st_mtime_ns)
 
 
-@functools.cache
-def _sample(folder: str) -> list[File]:
-    """Of those that this attempt found there."""
+@functools.lru_cache(maxsize=MOST_FILES)
+def _sample(folder: str, version: float) -> list[File]:
     found, names = [], [] if is_sent(folder) else entries_of(folder)
     for name in {*names[:_SAMPLED_FILES], *names[-_SAMPLED_FILES:]}:
         with contextlib.suppress(OSError):
             status = os.stat(path := os.path.join(folder, name))
-            if os.path.isfile(path) and status.st_mtime < fresh.began_at() and not is_part(path):
+            if os.path.isfile(path) and not is_part(path):
                 found.append(File(path, status.st_size, status.st_mtime_ns))
     return found
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from drumline.data.io.receipts import is_within
 from drumline.data.reruns.callers import Caller, InputFiles, Reads
 from drumline.data.reruns.write_rules import Earlier, WriteNote
 from drumline.runtime.reruns.job_log import JobLog
@@ -106,6 +107,30 @@ class WriteHistory:
     def is_needed(self, write: Earlier) -> bool:
         """Whether the program is on its way back to a run that began after that write, and has not ended."""
         return any(run > write.number for run in self.log.runs_ahead())
+
+    def undone(self, run: int, program: Caller) -> list[WriteNote]:
+        """The run's writes whose folder has since been begun anew, by a write above the run."""
+        undone: list[WriteNote] = []
+        anew: set[str] = set()  # Each of these three is about later writes.
+        own_anew: set[str] = set()
+        repeated = set()
+        for _, note in sorted(self.notes.values(), key=lambda each: -each[0]):
+            if note.place.step and note.place.step.run == run and note.finished:
+                is_moot = (note.folder, note.place) in repeated or note.folder in own_anew
+                if not is_moot and any(is_within(note.folder, e) or is_within(e, note.folder) for e in anew):
+                    undone.append(note)
+                repeated.add((note.folder, note.place))
+                if note.kind == "plain":
+                    own_anew.add(note.folder)
+            elif note.kind == "plain" and self._is_passed(note, run, program):
+                anew.add(note.folder)
+        return undone
+
+    def _is_passed(self, note: WriteNote, run: int, program: Caller) -> bool:
+        """One that the program has found by its receipt is whole, even if its end was never noted."""
+        is_whole = note.finished or (note.tag in self.callers and note.tag not in self.makers)
+        is_own = note.place.step and note.place.step.run == run
+        return is_whole and not is_own and not self.seen_by(program, note.tag).is_ahead
 
     def origins(self, note: WriteNote) -> list[WriteNote]:
         pending, found = list(note.sources), {note.tag: note}

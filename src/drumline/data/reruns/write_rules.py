@@ -68,7 +68,7 @@ class WriteNote(Struct, frozen=True, tag="write 2"):
     outside: set[str] = set()  # The `file_forms` of its input that the job has not written.
     is_input_old: bool = False  # It reads files in its folder that are older than its process.
     keeps_rows: bool = False  # It reads its own folder, and no step of it can drop a row but a duplicate.
-    table_before: str = ""  # In a gang that builds on the folder, a digest of the rows that it found there.
+    table_before: str = ""  # A digest of the rows that it builds on, in a gang or if they are new.
     is_table_unread: bool = False  # It repeats a lost step, and nobody has read the files that it replaces.
     by_row: list[str] = []  # Digests of its `added_by_row` and of its whole plan, apart from paths.
     newest_ns: int = 0  # When the last of its files from other folders was changed.
@@ -139,7 +139,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
             raise ResumeError(
                 f"write_parquet: this job has already changed the rows of {new.folder} in place, and its "
                 "files have been changed by other means since. They may hold that result, or new input. "
-                "Nothing was written. If they are new input, delete the whole folder before you fill it"
+                "Nothing was written. Check the rows, and submit what is left as a new job"
             )
         return found
     for each in (each for each in overtaken if each.note.kind == "rewrite"):
@@ -376,8 +376,7 @@ def _change_since(earlier: Earlier, new: WriteNote, now: Situation) -> str:
         return "its rows from memory"
     firsts = now.origins(old)
     files = {form for first in firsts for form in first.outside}
-    # An unfinished run keeps its listings, and the caller guards the rest.
-    if not (new.outside <= files or (_has_query_of(old, new) and now.is_needed(earlier))):
+    if not new.outside <= files:
         return "the files that it reads"
     for each in _staged(new, now):
         if not (
@@ -387,9 +386,11 @@ def _change_since(earlier: Earlier, new: WriteNote, now: Situation) -> str:
     return ""
 
 
-def is_equal_write(old: WriteNote, new: WriteNote) -> bool:
-    """Whether it is known to give the same rows."""
-    return _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
+def check_leaves_nothing_out(old: WriteNote, new: WriteNote, now: Situation) -> None:
+    """The old write stands for the new one, whose input the program may go on to mark as done."""
+    is_equal = _is_equal(old, new) or (old.kind != new.kind and _has_same_new_rows(old, new))
+    if not is_equal and not new.outside <= {form for each in now.origins(old) for form in each.outside}:
+        raise _other_input(new, "the files that it reads")
 
 
 def _overtakers(earlier: Earlier, now: Situation) -> list[Earlier]:

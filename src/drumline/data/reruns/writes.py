@@ -21,8 +21,16 @@ from drumline.data.old import writes as old_writes
 from drumline.data.operators.partitions import check_keys
 from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
-from drumline.data.reruns import arrivals, growth, write_inputs
-from drumline.data.reruns.callers import Caller, Listings, current_caller, inputs_of, listings_of, reads_of
+from drumline.data.reruns import arrivals, childrens_writes, growth, write_inputs
+from drumline.data.reruns.callers import (
+    Caller,
+    Listings,
+    current_caller,
+    inputs_of,
+    listings_of,
+    reads_of,
+    s3_of,
+)
 from drumline.data.reruns.description import (
     describe,
     digest_of,
@@ -40,7 +48,7 @@ from drumline.data.reruns.queries import queries_of, with_fixed_files
 from drumline.data.reruns.row_digests import table_digest
 from drumline.data.reruns.write_rules import Kind, WriteNote
 from drumline.errors import Error, InputError
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, parent_job
 from drumline.runtime.reruns import clock
 from drumline.runtime.reruns.draws import scratch_names_in
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
@@ -65,7 +73,10 @@ def write_once(
     publish.prepare(session, folder, overwrite)
     if not log.is_kept and not in_worker():  # Such a program is never started again, but its tasks may be.
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
-        return _write(session, pin(plan), folder, tag, overwrite, publish.OwnTags((), own))
+        pinned = pin(plan)
+        if parent_job():
+            childrens_writes.begin(session, folder, tag, _rows_of(plan), [*_files_of(pinned)], s3_of(pinned))
+        return _write(session, pinned, folder, tag, overwrite, publish.OwnTags((), own))
     pinned = _pinned(log, plan, folder)
     caller, sources = current_caller(is_writing=True), _with_etags(pinned)
     own_ns = [file.modified_ns for files in sources for file in files if folder.replaces(file.path)]
@@ -91,9 +102,12 @@ def write_once(
             note = replace(note, is_table_unread=_is_unread(folder))
         if folder.has_rows() and ask(session, Ledger.builds_on, caller, note.folder, reads):
             note = replace(note, table_before=table_digest(session, folder.url, options))
+    is_filled_by_hand = not note.is_input_old and not folder.receipts
+    if note.kind == "rewrite" and is_filled_by_hand and not note.table_before:
+        note = replace(note, table_before=table_digest(session, folder.url, options))
     inputs, files, receipts = inputs_of(others), list(chain(*sources)), folder.receipts
     scratch = scratch_names_in(note.folder)
-    s3 = next((e.storage for e, _ in listings_of(pinned) if not e.storage.is_local), None)
+    s3 = s3_of(pinned)
     call = WriteCall(
         caller, note, reads, inputs, receipts, whole, overwrite, unopened, forms, brought, files, scratch, s3
     )
@@ -102,10 +116,7 @@ def write_once(
         pinned = growth.without_files(pinned, written)
         call = call._replace(note=replace(note, completes=first.tag))
     verdict = ask(session, Ledger.begin, call)
-    if verdict.first_files is not None:
-        kept = arrivals.among(outside, verdict.first_files)
-        _leave_out(session, plan, folder, outside, kept)
-    elif verdict.may_differ:
+    if verdict.may_differ:
         session.print("stderr", f"write_parquet: {name} keeps what this call first wrote, which may differ")
     if verdict.is_made:
         return None
@@ -183,7 +194,6 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
     request = [[plan_form(each, _settings) for each in (plan, *origins)], folder.partition_by]
     described = describe(request)
     frames = frame_sources(plan)
-    rows = digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else ""
     steps, added_steps, sequence = _steps_of(pinned, folder)
     added = None if caller.step else growth.added_by_row(pinned, folder)
     return WriteNote(
@@ -194,7 +204,7 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         described.digest + described.unstable,
         described.readings,
         described.interval,
-        rows=rows,
+        rows=_rows_of(plan),
         other_files="",  # The ledger knows which writes left them.
         inputs=input_digests([plan]),
         order=digest_of([each.pin() for each in frames]),
@@ -210,6 +220,11 @@ def _note_of(pinned: Pinned, folder: Folder, tag: str, caller: Caller, reads_fol
         added_steps=added_steps,
         sequence=sequence,
     )
+
+
+def _rows_of(plan: Plan) -> str:
+    frames = frame_sources(plan)
+    return digest_of([(each.schema, each.unordered_digest()) for each in frames]) if frames else ""
 
 
 def _steps_of(pinned: Pinned, folder: Folder) -> tuple[set[str], set[str], list[str]]:

@@ -42,6 +42,13 @@ class NodeLinks:
             raise ConnectionLostError(f"node {node_id} is out of reach")
         return await connection.call(request)
 
+    async def answers(self, node_id: str) -> bool:
+        try:
+            await outlasting_resets_async(partial(self.call, node_id, Echo()), MOST_RESETS)
+        except ConnectionLostError:
+            return False
+        return True
+
     async def check_link(self, pair: tuple[str, str]) -> None:
         """Workers on these nodes could not talk. If the nodes cannot either, watch for the link's repair."""
         self._health.note_broken_link(pair)

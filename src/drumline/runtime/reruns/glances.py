@@ -28,6 +28,8 @@ _listed: set[str] = set()
 _read: set[str] = set()  # Through Python.
 _queried: set[str] = set()  # A file of each source that it has found in place.
 
+_listeners: list[Callable[[str], None]] = []  # A wrapper for each would hide the caller from the others.
+
 
 def watch_tests(tell: Callable[[str], None]) -> None:
     """From now on, `tell` hears of each path whose status is asked for the user's code."""
@@ -38,7 +40,8 @@ def watch_tests(tell: Callable[[str], None]) -> None:
         @functools.wraps(test)
         def watched(path: Any, *arguments: Any, **options: Any) -> Any:
             if options.get("dir_fd") is None and (found := users_path(path, sys._getframe().f_back)):
-                tell(found)
+                for listener in _listeners:
+                    listener(found)
             return test(path, *arguments, **options)
 
         watched.__module__ = "os"  # So that it is pickled by its name.
@@ -51,8 +54,9 @@ def watch_tests(tell: Callable[[str], None]) -> None:
             able.update([watched] * (test in able))
         setattr(os, name, watched)
 
-    for name in "stat", "lstat", "access", "readlink":
+    for name in () if _listeners else ("stat", "lstat", "access", "readlink"):
         wrap(name)
+    _listeners.append(tell)
 
 
 def watch_program() -> None:

@@ -59,10 +59,7 @@ class JobLog:
         if self.is_kept:
             clock.follow(lambda: session.run(session.leader.call(ReadClock())))
         if self.is_kept and session.caller.attempt:
-            request = ListCalls(session.caller)
-            while page := session.run(session.leader.call(request)):
-                logged += page
-                request = ListCalls(session.caller, page[-1].index + 1)
+            logged = calls_of(session, session.caller)
             self.earlier = [call for call in logged if call.index < _FIRST_WORKER_INDEX]
         self.runs = {call.run: call for call in logged if call.run}  # Of earlier attempts, and their workers.
         self.unfinished = {call.index for call in self.earlier if call.state == "open"}  # Of any attempt.
@@ -102,11 +99,7 @@ class JobLog:
     def notes(self, kind: type[T]) -> list[tuple[LoggedCall, T]]:
         """The earlier attempts' notes of one kind, claimed or not."""
         if kind not in self._decoded:
-            found = []
-            for call in (call for call in self.earlier if call.note):
-                with contextlib.suppress(msgspec.ValidationError):  # It is of another kind.
-                    found.append((call, msgspec.msgpack.decode(call.note or b"", type=kind)))
-            self._decoded[kind] = found
+            self._decoded[kind] = notes_among(self.earlier, kind)
         return self._decoded[kind]
 
     def claim(self, index: int) -> bool:
@@ -143,6 +136,21 @@ class JobLog:
 
     def _request(self, index: int, note: Struct) -> NoteCall:
         return NoteCall(self.session.caller, index, msgspec.msgpack.encode(note))
+
+
+def calls_of(session: Session, caller: Caller) -> list[LoggedCall]:
+    calls: list[LoggedCall] = []
+    while page := session.run(session.leader.call(ListCalls(caller, calls[-1].index + 1 if calls else 0))):
+        calls += page
+    return calls
+
+
+def notes_among(calls: list[LoggedCall], kind: type[T]) -> list[tuple[LoggedCall, T]]:
+    found = []
+    for call in (call for call in calls if call.note):
+        with contextlib.suppress(msgspec.ValidationError):  # It is of another kind.
+            found.append((call, msgspec.msgpack.decode(call.note or b"", type=kind)))
+    return found
 
 
 def _with_parents(folder: str) -> Iterator[str]:

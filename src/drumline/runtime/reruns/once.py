@@ -8,10 +8,12 @@ from typing import TypeVar
 from msgspec import Struct
 
 from drumline.errors import Error, PicklingError, ResumeError
+from drumline.linux import ticks_since_boot
 from drumline.protocol.backup_messages import BeginOnce
 from drumline.runtime.connecting import current_session
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.reruns import clock, fresh, generators
+from drumline.runtime.reruns.early_opens import check_unread
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES, AnyNote, JobLog, job_log_of
 from drumline.runtime.reruns.names import names_of
 from drumline.runtime.reruns.places import current_place
@@ -35,6 +37,7 @@ class OnceNote(Struct, frozen=True, tag="once 1"):
     files: dict[str, str] = {}  # A digest of each file of the job's runs that it changed.
     moves: dict[str, generators.Move] = {}  # Of the global generators.
     above: str = ""  # As in its place.
+    span: tuple[int, int, int] = 0, 0, 0  # Its attempt, and its first and last tick on that host.
 
 
 def once(key: str, fn: Callable[[], T]) -> T:
@@ -75,10 +78,11 @@ def present_results() -> list[object]:
 def _record(log: JobLog, key: str, fn: Callable[[], object]) -> bytes:
     _begin(log)
     log.confirm_complete()
-    began_at, states = clock.now(), generators.states()
+    began_at, states, first_tick = clock.now(), generators.states(), ticks_since_boot()
     result = _pickled(key, value := _call_under(key, fn))
     files, moves = shelf_of(log).changed_since(began_at), generators.moves_since(states)
-    log.note(log.new_index(), OnceNote(key, result, files, moves, current_place().above))
+    span = log.session.caller.attempt, first_tick, ticks_since_boot()
+    log.note(log.new_index(), OnceNote(key, result, files, moves, current_place().above, span))
     fresh.keep(value)
     return result
 
@@ -135,6 +139,8 @@ def _pass_over_calls(log: JobLog, key: str) -> None:
                 f"the program was started again, and has written {folder} anew, which undid what "
                 f"once({key!r}) had written there. Put all the writes to that folder in calls of once"
             )
+        if log.is_unclaimed(index):
+            check_unread(index, folder)
         log.claim(index)
 
 

@@ -51,6 +51,7 @@ class Place(Struct, frozen=True):
     above: str = ""  # A digest of these lines, and of all else that `submit` sent.
     exact: str = ""  # Of the loops' variables, with those that seem to be new times or ids.
     has_list: bool = False  # One of them holds a list, so a new listing alone may make it another round.
+    is_counted: bool = False  # One of the loops only counts, and starts again whatever work is left.
 
     @property
     def is_edited(self) -> bool:
@@ -62,6 +63,7 @@ class _Loop(NamedTuple):
     values: list[Any]
     counts: list[Any] = []
     exact: list[Any] = []
+    is_counter: bool = False
 
 
 def current_place() -> Place:
@@ -135,9 +137,9 @@ def _place_at(frame: FrameType | None, is_ordered: bool, keys: tuple[str, ...] =
     in_round = Round(_digest(values) if loops else "", counted if counts else "", is_named)
     exact = _digest([each.exact for each in loops]) if any(each.exact for each in loops) else ""
     has_list = any(isinstance(value, list) for each in loops for value in each.exact)
-    return Place(
-        keys or tuple(found_keys), tuple(calls), in_round, lines, _digest_above(lines), exact, has_list
-    )
+    is_counted = any(each.is_counter or not each.values for each in loops)
+    above = _digest_above(lines)
+    return Place(keys or tuple(found_keys), tuple(calls), in_round, lines, above, exact, has_list, is_counted)
 
 
 def _digest(value: object) -> str:
@@ -209,6 +211,8 @@ def _for_loop(loop: ast.For | ast.AsyncFor | ast.comprehension, frame: FrameType
         case _, ast.Call(func=ast.Name(id="range"), args=bounds):
             known = [_bound(each, frame) for each in bounds]
             return _Loop([], [] if None in known else [*_values_of(names, frame), *known])
+        case _, ast.Call(func=ast.Name(id="count") | ast.Attribute(attr="count")):
+            return _loop_over(names, frame)._replace(is_counter=True)
     return _loop_over(names, frame)
 
 

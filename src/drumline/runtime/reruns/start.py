@@ -11,6 +11,7 @@ from drumline.errors import ResumeError
 from drumline.linux import name_process
 from drumline.runtime.context import become_program, is_submitted
 from drumline.runtime.reruns.draws import record_draws
+from drumline.runtime.reruns.early_opens import watch_replaced_tables
 from drumline.runtime.reruns.generators import seed_all
 from drumline.runtime.reruns.glances import watch_program
 from drumline.runtime.reruns.opened_folders import watch_written_folders
@@ -40,6 +41,7 @@ if __name__ == "__main__":
     become_program()
     digest_included_files(Path(sys.argv[0]))
     watch_written_folders()
+    watch_replaced_tables()
     seed_all()
     record_draws()
     note_last_end()

@@ -27,7 +27,11 @@ _OUTSIDE = re.compile(
 _CHANGES_ROWS = re.compile(
     r"(^|;)\s*(insert\s+into|delete\s+from|update\s+\S+\s+set|(drop|truncate)\s+table)\b", re.I
 )
-_OWN_TABLES = re.compile(r":memory:|^duckdb\.connect\(\)|\bon conflict\b|\btemp(orary)?\s+table\b", re.I)
+_SQL_COMMENT = re.compile(r"--[^\n]*|/\*.*?\*/", re.S)
+_OWN_TABLES = re.compile(
+    r":memory:|^duckdb\.(connect\((\)|config=)|execute\(|sql\()|\bon conflict\b|\btemp(orary)?\s+table\b",
+    re.I,
+)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
@@ -211,9 +215,7 @@ class _Source:
         is_known = all(
             at in reached and (each is scope or not each.arguments) for at, each in setters
         ) and not any(isinstance(each, ast.Yield | ast.YieldFrom) for each in nodes)
-        texts = [each.value for each in reached if type(each) is ast.Constant and type(each.value) is str]
-        texts += [ast.unparse(each) for each in reached if type(each) is ast.Call and not each.args]
-        is_known &= not any(map(_CHANGES_ROWS.search, texts)) or any(map(_OWN_TABLES.search, texts))
+        is_known &= not self._changes_shared_rows(reached)
         has_effect, logs, filled, added_to, called = False, False, set(), set(), set()
         for node, inner in reached.items():
             match node:
@@ -252,6 +254,19 @@ class _Source:
         return Guard(
             flag, done, scope.name, code, has_effect or "" in called, logs, arguments, instance, *groups
         )
+
+    def _changes_shared_rows(self, reached: dict[ast.AST, _Scope]) -> bool:
+        constants = _literals(self.tree.body)
+        values = (
+            node.value if type(node) is ast.Constant else constants.get(scope.path(node))
+            for node, scope in reached.items()
+        )
+        texts = [each for each in values if type(each) is str]
+        texts += [_SQL_COMMENT.sub(" ", each) for each in texts]
+        if not any(map(_CHANGES_ROWS.search, texts)):
+            return False
+        texts += [ast.unparse(each) for each in reached if type(each) is ast.Call]
+        return not any(map(_OWN_TABLES.search, texts))
 
     def _code_of(
         self, scope: _Scope, alone: ast.If, earlier: list[ast.AST], arguments: tuple[str, ...]

@@ -18,8 +18,9 @@ from drumline.protocol.control_messages import (
 )
 from drumline.protocol.drain_messages import Vacating
 from drumline.protocol.move_messages import SparesWanted
+from drumline.protocol.node_messages import EndCause
 from drumline.protocol.status_messages import MemberStatus
-from drumline.protocol.types import Artifact
+from drumline.protocol.types import Artifact, Lease
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
@@ -89,6 +90,7 @@ class Generation:
         self._recorder.begin_generation()
         topic = generation_topic(self._run, self.number)
         unsubscribe = self._session.routes.subscribe(topic, _NOTICES, self._on_message)
+        self._session.workers.on_end.append(self._on_worker_end)
         output_wait_s = OUTPUT_WAIT_S
         try:
             member = self.remote(self._owner.spec.member_class)
@@ -111,6 +113,7 @@ class Generation:
             raise
         finally:
             unsubscribe()
+            self._session.workers.on_end.remove(self._on_worker_end)
             await self._stop(output_wait_s)
 
     def remote(self, actor: type) -> ActorClass:
@@ -182,6 +185,10 @@ class Generation:
     def _yield(self, cause: GenerationLostError) -> None:
         if not self.saver.has_final:
             self.handle(state.DriverFailed(cause))
+
+    def _on_worker_end(self, lease: Lease, cause: EndCause) -> None:
+        if (lease.pool, lease.generation) == (self._run, self.number):
+            self.handle(state.ProcessEnded(cause))
 
     async def _follow_member(self, rank: int) -> None:
         member = self._members[rank]

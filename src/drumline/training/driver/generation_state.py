@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GenerationAborted
+from drumline.protocol.node_messages import EndCause
 from drumline.protocol.types import Artifact
 from drumline.runtime.api import ActorExit
 from drumline.training import messages
@@ -52,6 +53,12 @@ class MemberExited(DriverEvent):
     exit: ActorExit
 
 
+class ProcessEnded(DriverEvent):
+    """A member or a relay, of any replica. It comes before what follows from that end."""
+
+    cause: EndCause
+
+
 class FinalSnapshotTaken(DriverEvent):
     pass
 
@@ -69,6 +76,7 @@ class DriverFailed(DriverEvent):
 class NoBetterCause(DriverEvent):
     reason: str
     pair: tuple[str, str] | None = None
+    is_reset: bool = False
 
 
 class RollCallOver(DriverEvent):
@@ -133,6 +141,7 @@ class GenerationState:
         self._failure: MemberFailed | None = None  # The first.
         self._present: set[int] = set()
         self._has_sign_of_loss = False
+        self._ends: set[EndCause] = set()
 
     def handle(self, event: Event) -> list[Instruction]:
         if self.phase is Phase.ENDED:
@@ -168,14 +177,16 @@ class GenerationState:
                 return self._end(AlreadyFinishedError())
             case messages.CheckpointUnreadable():
                 return self._end(GenerationLostError(event.detail, checkpoint_unreadable=True))
+            case ProcessEnded(cause):
+                self._ends.add(cause)
             case MemberExited():
                 return self._on_exit(event.exit)
             case MemberCutOff():
                 return self._on_cut_off(event)
             case GenerationAborted():
                 return self._lose_after(DETAIL_WAIT_S, event.reason)
-            case NoBetterCause(reason, pair):
-                return self._lose(reason, pair)
+            case NoBetterCause(reason, pair, is_reset):
+                return self._lose(reason, pair, is_reset)
         return []
 
     def _on_started(self, rank: int, peer: Peer) -> list[Instruction]:
@@ -234,7 +245,8 @@ class GenerationState:
 
     def _on_exit(self, exit: ActorExit) -> list[Instruction]:
         # Restarting at once after a lost machine measured slower.
-        waits_s = {"aborted": DETAIL_WAIT_S, "machine lost": DETAIL_WAIT_S, "lease ended": CAUSE_WAIT_S}
+        waits_s = dict.fromkeys(("aborted", "machine lost", "reset"), DETAIL_WAIT_S)
+        waits_s["lease ended"] = CAUSE_WAIT_S
         if self.phase is not Phase.STARTING and exit.cause in waits_s:
             return self._lose_after(waits_s[exit.cause], exit.message)
         return self._lose(exit.message)
@@ -243,22 +255,29 @@ class GenerationState:
         rank, peer = message.sender.rank, message.peer
         if peer is None:
             loop = (self._nodes[rank], self._nodes[rank]) if message.from_own_node else None
-            return self._lose_after(DETAIL_WAIT_S, f"{self._name(rank)} was cut off: {message.detail}", loop)
+            reason = f"{self._name(rank)} was cut off: {message.detail}"
+            return self._lose_after(DETAIL_WAIT_S, reason, loop, message.is_reset)
         one, other = sorted((self._nodes[rank], self._nodes[peer]))
         pair = (one, other) if one != other else None
         if not message.silent:  # If no end of the peer explains it, the link has reset the connection.
-            return self._lose_after(CAUSE_WAIT_S, f"{self._name(peer)} was lost: {message.detail}", pair)
+            reason = f"{self._name(peer)} was lost: {message.detail}"
+            return self._lose_after(CAUSE_WAIT_S, reason, pair, is_reset=True)
         return self._lose(f"{self._name(rank)} could not talk to {self._name(peer)}", pair)
 
     def _lose_after(
-        self, wait_s: float, reason: str, pair: tuple[str, str] | None = None
+        self, wait_s: float, reason: str, pair: tuple[str, str] | None = None, is_reset: bool = False
     ) -> list[Instruction]:
         self._has_sign_of_loss = True
-        return [SetTimer(wait_s, NoBetterCause(reason, pair))]
+        return [SetTimer(wait_s, NoBetterCause(reason, pair, is_reset))]
 
-    def _lose(self, reason: str, silent_pair: tuple[str, str] | None = None) -> list[Instruction]:
+    def _lose(
+        self, reason: str, silent_pair: tuple[str, str] | None = None, is_reset: bool = False
+    ) -> list[Instruction]:
         # The final commit ends the members, so their exits are then expected. The saver reports a real loss.
-        return [] if self.phase is Phase.FINISHING else self._end(GenerationLostError(reason, silent_pair))
+        if self.phase is Phase.FINISHING:
+            return []
+        is_reset = (is_reset or "reset" in self._ends) and self._ends <= {"reset", "aborted", "lease ended"}
+        return self._end(GenerationLostError(reason, silent_pair, is_reset=is_reset))
 
     def _end(self, outcome: Artifact | BaseException) -> list[Instruction]:
         self.phase = Phase.ENDED

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from typing import Any, NoReturn, TypeVar
 
 from drumline.errors import Error
+from drumline.protocol.node_messages import RESET_EXIT_CODE
 from drumline.protocol.store_messages import OwnNodeError, UnreadableError
 from drumline.rpc.channel import Channel
-from drumline.rpc.frames import ConnectionLostError, FencedError, Request
+from drumline.rpc.frames import ConnectionLostError, FencedError, Request, ResetError
 from drumline.training.collectives.group import PeerLostError
 from drumline.training.failures import describe_error
 from drumline.training.messages import MemberCutOff, MemberFailed, Sender
@@ -39,6 +40,8 @@ class DriverLink:
         """Report Drumline's own error without raising it: user code could catch it and train on."""
         if isinstance(error, PeerLostError):
             self.halt(MemberCutOff(self.sender, str(error), error.peer, error.silent))
+        if isinstance(error, ResetError):
+            self.halt(MemberCutOff(self.sender, str(error), is_reset=True))
         if isinstance(error, ConnectionLostError | FencedError | UnreadableError):
             self.halt(MemberCutOff(self.sender, str(error), from_own_node=isinstance(error, OwnNodeError)))
         self.halt(MemberFailed(self.sender, describe_error(error)))
@@ -54,4 +57,4 @@ class DriverLink:
             # It reads nothing, because the thread of asynchronous calls may halt while the main one reads.
             (hang_up := select.poll()).register(self.channel.sock, select.POLLRDHUP)
             hang_up.poll()
-        os._exit(1)
+        os._exit(RESET_EXIT_CODE)

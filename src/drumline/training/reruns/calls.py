@@ -20,12 +20,13 @@ from drumline.data.reruns.forewarning import warn_of_new_values
 from drumline.data.reruns.kept_work import drop_passed_work
 from drumline.data.reruns.ledger import ledger_of
 from drumline.data.reruns.queries import QueriesNote, queries_of
-from drumline.data.reruns.write_rules import MOST_INPUTS
+from drumline.data.reruns.write_rules import MOST_INPUTS, WriteNote
 from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import RUN_ID, LoggedCall
 from drumline.protocol.control_messages import FailRun, GetRun
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, parent_job
 from drumline.runtime.reruns import advice, clock, files, sealing
+from drumline.runtime.reruns.children import Parent
 from drumline.runtime.reruns.file_watcher import MOST_KEPT_BYTES, Leftover, stamp_of
 from drumline.runtime.reruns.job_log import JobLog, job_log_of, unlogged_index
 from drumline.runtime.reruns.names import names_of
@@ -59,13 +60,26 @@ def run_call(session: Session, fn: Callable[..., object], spec: TrainSpec) -> Fi
     _check_name(spec)
     if in_worker():
         return train_in_worker(session, fn, spec)
-    finished = session.run(coordinate(session, TrainCall(log.new_index()), spec))
+    if spec.name and parent_job():
+        finished = _train_in_child(log, spec.name, spec)
+    else:
+        finished = session.run(coordinate(session, TrainCall(log.new_index()), spec))
     if spec.name:
         (entry := names_of(log).entry_for(spec.name)).state, entry.run = "finished", finished.artifact.owner
         with names_of(log).lock:
             names_of(log).timeline(spec.name).begin(entry)
         names_of(log).end(entry)
     return finished
+
+
+def _train_in_child(log: JobLog, name: str, spec: TrainSpec) -> FinishedRun:
+    parent = Parent(log.session)
+    call = TrainCall(log.new_index(), command=parent.command_for(name))
+
+    def watch(coordinator: Coordinator) -> None:
+        coordinator.confirm = lambda _: asyncio.to_thread(parent.note, name, coordinator.run_id, call.command)
+
+    return log.session.run(coordinate(log.session, call, spec, watch))
 
 
 def _check_name(spec: TrainSpec) -> None:
@@ -90,6 +104,10 @@ def _text_of(path: str) -> str:
     return Path(path).read_bytes().decode(errors="surrogateescape")
 
 
+def _undoing_of(write: WriteNote) -> str:
+    return f"{write.folder} has been written anew, without the rows that the run had put there"
+
+
 class _Call:
     def __init__(self, log: JobLog, fn: Callable[..., object], spec: TrainSpec) -> None:
         self._log, self._session, self._names = log, log.session, names_of(log)
@@ -108,7 +126,9 @@ class _Call:
         drop_passed_work(self._log)
         self._matcher.check_twins()
         for match in self._matcher.matches():
-            if self._log.claim(match.stored.call.index):
+            if match.stored.is_open and (loss := self._loss_of_saved_appends(match.stored)):
+                self._matcher.reason = loss
+            elif self._log.claim(match.stored.call.index):
                 try:
                     return self._take(match)
                 except OtherRunError:
@@ -135,6 +155,8 @@ class _Call:
                 self._note_end(stored, Watch(self._log, stored.uses))
         if self._has_written_a_label(match, finished.artifact.owner):
             self._matcher.note_difference(match)
+        elif undone := ledger_of(self._log).undone_writes_of(run_digest(finished.artifact.owner)):
+            self._matcher.reason = _undoing_of(undone[0])
         elif self._has_left_its_files(match, finished.artifact.owner):
             return finished
         if match.difference:
@@ -147,6 +169,16 @@ class _Call:
     def _has_written_a_label(self, match: Match, run: str) -> bool:
         """Any value of a function that calls `write_parquet` may reach those rows."""
         return match.difference is Difference.FRESH and ledger_of(self._log).has_writes_of(run_digest(run))
+
+    def _loss_of_saved_appends(self, stored: Stored) -> str:
+        """An unfinished run may yet repeat an overwrite, so those are judged at its end."""
+        run = stored.call.run or ""
+        undone = [e for e in ledger_of(self._log).undone_writes_of(run_digest(run)) if e.kind != "plain"]
+        if undone and (saved := self._session.run(self._session.leader.call(GetRun(run))).saved):
+            for each in undone:
+                if (at := each.place.step) and 0 <= at.step <= saved.artifact.step - at.is_in_batch:
+                    return _undoing_of(each)
+        return ""
 
     def _come_to(self, stored: Stored, entry: Entry) -> None:
         with self._names.lock:
@@ -227,7 +259,11 @@ class _Call:
         stored, call, log = match.stored, self._call, self._log
         pairs = call.pairs_with(stored.note) if isinstance(stored.note, CallNote) else []
         has_new_id = any(values.is_other_text(*pair) for pair in pairs)
-        outputs = stored.uses.outputs
+        outputs = {
+            name: digest
+            for name, digest in stored.uses.outputs.items()
+            if not ledger_of(log).has_appended_to(files.path_of(name))
+        }
         names = {name: values.renamed(name, pairs) for name in outputs}
         shelf_of(log).outputs.update(names.values())
         changed = [name for name in files.changed(outputs) if names[name] == name]
@@ -330,6 +366,11 @@ class _Call:
         session, call = self._session, self._call
         left = (each for each in self._runs.earlier if self._log.is_unclaimed(each.call.index))
         unfinished = [each for each in left if each.is_open and each.call.name == call.name]
+        if loss := next(filter(None, map(self._loss_of_saved_appends, unfinished)), ""):
+            raise ResumeError(
+                f"cannot resume {call.name!r}: {loss}. The checkpoint is kept. To train it anew, retry "
+                "without resume=True"
+            )
         for each in unfinished:
             error = "GangFailedError: its program was started again, and resumed it with another call"
             session.run(session.leader.call(FailRun(session.caller, each.call.run or "", error, True)))

@@ -2,10 +2,12 @@
 
 import os
 from dataclasses import dataclass
+from pathlib import PurePath
 
 from msgspec.structs import replace
 
 from drumline.data.reruns.description import digest_of
+from drumline.data.reruns.ledger import ledger_of
 from drumline.data.reruns.write_inputs import can_be_repeated
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import advice, clock, files, fresh, glances, other_disks, sealing
@@ -18,6 +20,7 @@ from drumline.runtime.reruns.shelf import shelf_of
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import change_in, is_sent
+from drumline.runtime.tasks.notes import run_digest
 from drumline.training.old.notes import OldNote
 from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunners
 from drumline.training.reruns.notes import Call, CallNote, Form
@@ -227,6 +230,7 @@ class Matcher:
             uses = replace(uses, inputs=inputs if has_ended else uses.inputs | inputs)
         if (
             change := change_in(self._log, uses, load, stored.precedes_retry, stored.is_open)
+            or ledger_of(self._log).rewritten_input(run_digest(stored.call.run or ""), stored.call.index)
             or self._changed_start(stored)
             or self._changed_glance(stored)
         ):
@@ -237,7 +241,31 @@ class Matcher:
         if has_ended and stored.precedes_retry and is_unsure:
             self.reason = "it may have read something that has changed"
             return False
+        if has_ended and self._here.place and self._here.place.is_counted and not self._has_own_name():
+            self._check_marks(stored)
         return True
+
+    def _has_own_name(self) -> bool:
+        """Whether the function's rounds are known to have a name each."""
+        code, runs = self._call.parts.code, self._runs.earlier
+        names = [
+            each.call.name for each in runs if isinstance(each.note, CallNote) and each.note.code == code
+        ]
+        return len(set(names)) == len(names) > 1
+
+    def _check_marks(self, stored: Stored) -> None:
+        """A function may find its round by the names that the program has since added or removed."""
+        index, runs, own = stored.call.index, self._runs.earlier, {*stored.uses.outputs, *stored.uses.logs}
+        for name in stored.uses.changed_glances():
+            later = _paths_left_by(runs) - _paths_left_by([e for e in runs if e.call.index <= index])
+            old, now = stored.uses.glances[name], files.glance(name, own | later)
+            if old != now and name not in later and (name.endswith("/") or files.MISSING in (old, now)):
+                raise ResumeError(
+                    f"the program was started again, and {name} has changed since the finished run "
+                    f"{stored.call.run} looked at it. This call may be another round, with the same count. "
+                    f"Loop over the rounds' names, or give each round a key, {KEYS}. To go on now, submit "
+                    "the rounds that are left as a new job"
+                )
 
     def _changed_glance(self, stored: Stored) -> str:
         """Not by its own try, which may have saved the result there. To an unfinished run it is a signal."""
@@ -399,6 +427,12 @@ class Matcher:
 
     def _builds_on_itself(self, stored: Stored) -> bool:
         return bool(self.line.is_read or stored.uses.updated or self.line.name in stored.uses.loads)
+
+
+def _paths_left_by(runs: list[Stored]) -> set[str]:
+    """With their folders."""
+    paths = (PurePath(files.path_of(name)) for e in runs for name in (*e.uses.outputs, *e.uses.logs))
+    return {files.name_of(str(each)) for path in paths for each in (path, *path.parents)}
 
 
 def _attempt_of(stored: Stored) -> int:

@@ -3,6 +3,7 @@
 import copyreg
 import importlib
 from collections.abc import Callable
+from types import FunctionType
 from typing import Any
 
 from drumline.runtime.on_import import on_import
@@ -42,6 +43,21 @@ def _keep_collectives_uncompiled(dynamo: Any) -> None:
     )
     for name in "torch", "training.collectives", *of_members:
         dynamo.trace_rules.add(f"drumline.{name}")
+    plain = dynamo.trace_rules.lookup_inner
+
+    def rule_for(function: Any, *arguments: Any, **options: Any) -> Any:
+        rule = plain(function, *arguments, **options)  # Its caller needs the reason that this notes.
+        return dynamo.variables.UserFunctionVariable if _is_own_getter(function) else rule
+
+    dynamo.trace_rules.lookup_inner = rule_for
+
+
+def _is_own_getter(function: Any) -> bool:
+    """No property, such as `gang.rank`, is a collective call."""
+    if not (isinstance(function, FunctionType) and str(function.__module__).startswith("drumline.training.")):
+        return False
+    owner = function.__globals__.get(function.__qualname__.partition(".")[0])
+    return getattr(getattr(owner, function.__name__, None), "fget", None) is function
 
 
 def _keep_compile_options(dynamo: Any) -> None:

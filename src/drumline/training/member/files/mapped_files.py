@@ -3,12 +3,16 @@
 So one that is not as at the checkpoint must not be read until the run has come further than those steps.
 """
 
+import contextlib
+import mmap
 import os
 import sys
 from collections import Counter
 from collections.abc import Collection, Hashable, Mapping
 from time import monotonic
 from typing import Any
+
+import numpy as np
 
 from drumline.errors import ResumeError
 from drumline.runtime.session_calls import call_in_session
@@ -71,8 +75,9 @@ class MappedFiles:
 
     def find(self, baseline: Baseline, calls: Mapping[str, ActiveCall]) -> None:
         self._arrays = [node for node in baseline.nodes.values() if node.kind == "array"]
-        self.files = {node: file for node in self._arrays if (file := mappings.writable_file_of(node.obj))}
-        self._seen = {node: (name_of(file), arrays.digest_of(node.obj)) for node, file in self.files.items()}
+        nodes = self._arrays + [node for node in baseline.nodes.values() if _bare_mapping_in(node.obj)]
+        self.files = {node: file for node in nodes if (file := mappings.writable_file_of(_array_of(node)))}
+        self._seen = {n: (name_of(file), arrays.digest_of(_array_of(n))) for n, file in self.files.items()}
         self._read = [node for node in self._seen if not _is_only_written(node.obj, baseline, calls)]
         if self.files:
             self._find_doubted()
@@ -192,7 +197,18 @@ class MappedFiles:
         return [node for node in nodes if inodes.get(self.files[node].pages.start) == self.files[node].inode]
 
     def _contents(self, node: SeenObject) -> Contents:
-        return self._seen[node][0], arrays.digest_of(node.obj)
+        return self._seen[node][0], arrays.digest_of(_array_of(node))
+
+
+def _bare_mapping_in(obj: Any) -> mmap.mmap | None:
+    with contextlib.suppress(ValueError):  # The view has been released.
+        obj = obj.obj if type(obj) is memoryview else obj
+    return obj if issubclass(type(obj), mmap.mmap) and not obj.closed else None
+
+
+def _array_of(node: SeenObject) -> Any:
+    """It must not be kept, since a bare mapping cannot be closed while it has one."""
+    return node.obj if node.kind == "array" else np.frombuffer(_bare_mapping_in(node.obj) or b"", np.uint8)
 
 
 def _variable_of(node: SeenObject) -> str:

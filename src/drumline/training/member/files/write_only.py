@@ -5,7 +5,7 @@ from types import CodeType
 
 from drumline.training.member.carried.bytecode import READS_ANY_VARIABLE, instructions_of
 
-_HARMLESS = ("flush", "shape", "dtype")
+_HARMLESS = ("flush", "close", "shape", "dtype")
 # How many values lie above the container on the value stack.
 _STORES = {"STORE_SUBSCR": 1, "STORE_SLICE": 2}
 

@@ -1,7 +1,7 @@
 """How much one rank's gradients count when the gang averages them."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, ClassVar, NamedTuple
 
 Gather = Callable[[tuple[Any, ...]], list[tuple[Any, ...]]]
@@ -49,6 +49,7 @@ class GradientWeights:
         self._is_in_piece: Callable[[], bool] = lambda: False
         self._ranks = 1
         self._had_pass = False  # On some rows, since the last averaging.
+        self._handed_out: dict[int, Callable[[], bool]] = {}  # By parameter: whether its result was added.
         self._is_past_first = False  # A batch has begun since such a pass.
         self.windows = 0  # Counts the runs of batches that an averaging has ended.
 
@@ -58,6 +59,7 @@ class GradientWeights:
         self._is_in_piece = is_in_piece
 
     def add_batch(self, rows: int) -> None:
+        self._count_added()
         self._rows_before, self._pending_rows = self._pending_rows, (self._pending_rows or 0) + rows
         self._is_past_first = self._had_pass
         for call in self.on_batch if self.of_this_member else ():
@@ -71,17 +73,25 @@ class GradientWeights:
         share = self._share()
         return share.own * self._ranks / share.total if share and share.total else None
 
-    def begin_backward(self) -> bool:
-        """Say whether batches' rows may weigh this pass."""
+    def begin_backward(self, handed_out: Iterable[tuple[int, Callable[[], bool]]] | None = None) -> bool:
+        """Say whether batches' rows may weigh this pass. Results that it hands out count once added."""
         if self._is_in_piece():
             return False
         factor, is_pending = self.factor(), self._pending_rows is not None
-        self._had_pass |= bool(factor) and is_pending
+        if factor and is_pending and not self._had_pass:
+            self._had_pass, self._handed_out = handed_out is None, dict(handed_out or ()) | self._handed_out
         return factor is not None or is_pending
+
+    def _has_passed(self) -> bool:
+        return self._had_pass or any(is_added() for is_added in self._handed_out.values())
+
+    def _count_added(self) -> None:
+        self._had_pass, self._handed_out = self._has_passed(), {}
 
     def take(self, module_id: int, in_batch: bool, gather: Gather, scales: Scales) -> Weight:
         """Several modules that are averaged with no batch between them get the same weight."""
         if (rows := self._pending_rows) is not None:
+            self._count_added()
             self._weight = Weight(rows, rows)
             if self._rows_before is not None and self.of_this_member:
                 self._weight = self._weigh(rows, gather, scales)
@@ -117,7 +127,7 @@ class GradientWeights:
         if not self.of_this_member:
             return counts
         before = None if counts[0] is None else self._rows_before
-        return *counts, before, self._had_pass, self._is_past_first, self.windows
+        return *counts, before, self._has_passed(), self._is_past_first, self.windows
 
     def restore(self, state: tuple[Any, ...] | None) -> None:
         """Checkpoints of 0.1.0 and 0.2.0 have no state, and are past their first step."""

@@ -24,6 +24,9 @@ from drumline.runtime.reruns import file_watcher
 _WRITES = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 # These are asked about only if that argument has any of those bits. For `sendto`, it is an address's length.
 _ASKED_IF = {"open": (1, _WRITES), "openat": (2, _WRITES), "sendto": (5, 0xFFFF)}
+# Where each call has its signal. Its first argument names the receiver.
+_SIGNALS = {"kill": 1, "tkill": 1, "rt_sigqueueinfo": 1, "pidfd_send_signal": 1}
+_SIGNALS |= {"tgkill": 2, "rt_tgsigqueueinfo": 2}
 # Looking up a host or a user changes nothing.
 _NAME_PORT, _NAME_SERVICES = (
     53,
@@ -57,7 +60,8 @@ class FileGuard:
         calls = {
             call: None if sees_reads and "open" in call else _ASKED_IF.get(call) for call in seccomp.CALLS
         }
-        calls |= {"kill": (1, 0xFF), "io_uring_setup": None}  # Signal 0 is only a test.
+        calls |= {call: (at, 0xFF) for call, at in _SIGNALS.items()}  # Signal 0 is only a test.
+        calls["io_uring_setup"] = None
         listener = seccomp.install(self._supervisor.pid, calls)
         kill_when_closed(lifeline, os.getpid())
         try:
@@ -124,9 +128,12 @@ class _Judge:
                 return self._contacting(pid, question.read(at, length & 0xFF))
             case "io_uring_setup":
                 return ""
-            case "kill":
-                other = abs(ctypes.c_int(arguments[0]).value)
-                return "" if _is_guarded(other) else f"contact process {other} with signal {arguments[1]}"
+            case _ if call in _SIGNALS:
+                other, number = abs(ctypes.c_int(arguments[0]).value), arguments[_SIGNALS[call]] & 0xFF
+                if call == "pidfd_send_signal":
+                    about = Path(f"/proc/{pid}/fdinfo/{other}").read_bytes()
+                    other = int(about.partition(b"\nPid:")[2].partition(b"\n")[0])
+                return "" if _is_guarded(other) else f"contact process {other} with signal {number}"
             case "open" | "openat":
                 return self._opening(next_path(), arguments[0])
             case "openat2":

@@ -5,6 +5,7 @@ import os
 import traceback
 
 from drumline.linux import boot_s
+from drumline.protocol.node_messages import RESET_EXIT_CODE
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
@@ -63,7 +64,7 @@ class RelayActor:
             while True:
                 relay.run_once()
         except ConnectionLostError:
-            pass
+            os._exit(RESET_EXIT_CODE)
         except BaseException:
             traceback.print_exc()
         finally:

@@ -58,6 +58,7 @@ class SetUpCheck:
             launch.hand_over is not None
         )  # Its whole state is compared with its twin's instead.
         self._is_resumed = bool(resumption and resumption.saved.artifact.owner != launch.sender.run)
+        self._is_extended = bool(resumption and resumption.saved.artifact.final)
         self._is_resized = bool(resumption and resumption.is_resized)
         self._saved = resumption.state if resumption else None
         self._first: dict[str, Any] = {}
@@ -192,8 +193,9 @@ class SetUpCheck:
             return
         if self._tracker.has_schedule_of_steps(epoch + 1):
             raise ResumeError(
-                f"a scheduler counts steps, and a step had {then} rows, and now has {now}, so the schedule "
-                "would cover other rows. Choose the batch size that keeps them or, to go on counting, pass "
+                f"the loop has a scheduler that counts steps, or reads gang.step. A step had {then} rows, "
+                f"and now has {now}, so a schedule would cover other rows. Choose the batch size that keeps "
+                "them or, to go on counting, pass "
                 f"changed={[*self._spec.changed, _SCHEDULE]} to train. The checkpoint is kept"
             )
 
@@ -439,10 +441,9 @@ class SetUpCheck:
 
     def _judge_restore(self, lost: list[str], overruled: list[str]) -> None:
         overruled = [] if self._is_resized else overruled
-        has_moved = self._first.get("processor") not in (None, processor_kind())
-        found = self._group.all_gather((lost, overruled, self._has_edited_value, has_moved), "epochs")
-        if any(each[3] for each in found):
-            self.notices.append("goes on with another kind of processor, which may round differently")
+        kinds = self._first.get("processor") or processor_kind(), processor_kind()
+        found = self._group.all_gather((lost, overruled, self._has_edited_value, kinds), "epochs")
+        self._judge_processors([each[3] for each in found])
         if names := {name for each in found for name in each[0]}:
             self._look_again(some_of(names))
             raise ResumeError(
@@ -458,6 +459,19 @@ class SetUpCheck:
                 "cannot apply. Assign it in the loop, or start a new run. The checkpoint is kept"
             )
         self.notices.append(f"keeps the saved {some_of(names)}, which its loop has changed")
+
+    def _judge_processors(self, kinds: list[tuple[str, str]]) -> None:
+        """Given each rank's last and present kind. A run on mixed kinds never had bits to keep."""
+        if not (new := {now for then, now in kinds if now != then}):
+            return
+        spec, old = self._spec, {then for then, _ in kinds}
+        if spec.deterministic and len(old) == 1 and not self._is_extended and "processor" not in spec.changed:
+            raise ResumeError(
+                f"the run's kind of processor ({min(old)}) had no room for it, and another ({min(new)}) may "
+                f"give other bits. Resume it once its kind has room, or pass "
+                f"changed={[*spec.changed, 'processor']} to train. The checkpoint is kept"
+            )
+        self.notices.append("goes on with another kind of processor, which may round differently")
 
     def _summary(self, pair: Pair) -> str:
         return "" if pair.now is None else self._now.nodes[pair.now].summary
@@ -486,7 +500,7 @@ def _has_other_data(pair: Pair, first: Record, now: Record) -> bool:
         return not (arrays.is_dense(obj) and _UNWRITTEN in arrays.bytes_of(obj))
     if isinstance(node.kept, str):
         return bool(node.kept != first.nodes[pair.first].kept)
-    return node.kind == "value" or record.is_plain_container(obj)
+    return node.kind == "value" or record.is_only_data(obj)
 
 
 def _autocast() -> str:

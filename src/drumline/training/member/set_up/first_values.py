@@ -12,7 +12,16 @@ import numpy as np
 from drumline.pickled import StoredUnpickler
 from drumline.training.member.carried import arrays, mappings
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, native_base, put_back
-from drumline.training.member.set_up.record import ENTRY, KEY, REQUIRES_GRAD, Node, Pair, Record, class_name
+from drumline.training.member.set_up.record import (
+    ENTRY,
+    KEY,
+    REQUIRES_GRAD,
+    Node,
+    Pair,
+    Record,
+    class_name,
+    is_frame,
+)
 
 
 class _NotKeptError(Exception):
@@ -56,6 +65,8 @@ class FirstValues:
         elif node.kind == self._now.nodes[pair.now].kind:
             if node.kind == "mapping":  # Its order differs.
                 self._contents(pair)
+            elif is_frame(obj):
+                vars(obj).update(each for each in vars(_loaded(node)).items() if each[0] in vars(obj))
             elif kind_of(obj) in CONTAINERS and node.kind == "whole":
                 put_back(obj, kind_of(obj), contents(_loaded(node), kind_of(obj)), natively=True)
         elif kind_of(obj) in CONTAINERS:  # Only one of the two is so long that its entries have no nodes.

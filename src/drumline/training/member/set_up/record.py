@@ -34,6 +34,7 @@ MOST_SHOWN = 60
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
+_WRAPPERS = [f"builtins:function {name}" for name in ("connect", "stat", "lstat", "access", "readlink")]
 _IMMUTABLE = ("value", "link", "fixed")
 
 
@@ -99,6 +100,12 @@ def written_name(dotted_path: str) -> str:
     return ".".join(word for word in words if word not in _UNWRITTEN)
 
 
+def variable_named(dotted_path: str) -> str:
+    """The variable that holds it, for a message."""
+    first, *rest = written_name(dotted_path).split(".")[:2]
+    return ".".join([first, *filter(is_a_name, rest)])
+
+
 def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), room: int = 0) -> Record:
     """`room` is for copies of objects. Arrays whose memory is `saved_anyway` need none."""
     return _Recorder(saved_anyway, room).record(roots)
@@ -124,7 +131,7 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
         pair = queue.popleft()
         one = None if pair.first is None else first.nodes[pair.first]
         other = None if pair.now is None else now.nodes[pair.now]
-        if any(each and each.kind == "exempt" for each in (one, other)):
+        if any(each and each.kind == "exempt" for each in (one, other)) or _is_wrapped(one, other):
             continue
         if pair.first is None or pair.now is None or not (one and other) or one.cls != other.cls:
             differing.append(pair)
@@ -143,6 +150,12 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
                 ends = one.edges.get(step), other.edges.get(step)
                 queue.append(Pair((*pair.path, step), *ends, pair, one.kind == "mapping"))
     return differing, partners
+
+
+def _is_wrapped(*nodes: Node | None) -> bool:
+    """Only some starts wrap `sqlite3.connect` and the tests of paths. A native function has no name here."""
+    names = {each.cls for each in nodes if each and each.kind in ("fixed", "link")}
+    return "builtins:builtin_function_or_method" in names and not names.isdisjoint(_WRAPPERS)
 
 
 def _has_other_order(one: Node, other: Node) -> bool:
@@ -171,6 +184,9 @@ class _Recorder:
         for node, (path, edges) in zip(made.nodes, children, strict=True):
             for step, child in edges.items():
                 node.edges[step] = by_path.get((*path, step)) or by_id[id(child)]
+        for at, obj in enumerate(made.objects):  # Last, so that frames take no room from the rest.
+            if (node := made.nodes[at]).kind == "whole" and not node.kept and is_frame(obj):
+                made.nodes[at] = node._replace(kept=self._pickled(obj) if len(obj) <= KEPT_BYTES else None)
         return made
 
     def _node(self, found: Found) -> Node:
@@ -278,6 +294,18 @@ def _per_process(obj: Any) -> Collection[str]:
 def is_plain_container(obj: Any) -> bool:
     """Else a copy would have other objects in it."""
     return is_flat(obj) and are_plain(obj) and (not isinstance(obj, dict) or are_plain(obj.values()))
+
+
+def is_frame(obj: Any) -> bool:
+    package, name = str(type(obj).__module__).partition(".")[0], type(obj).__name__
+    return package in ("polars", "pandas") and name in ("DataFrame", "Series")
+
+
+def is_only_data(obj: Any) -> bool:
+    """Then another digest means other data. A frame's also depends on how its texts lie in memory."""
+    if is_flat(obj) and type(obj) in (list, tuple) and not are_plain(obj):
+        return all(type(row) in (list, tuple) and are_plain(row) for row in obj)
+    return is_plain_container(obj)
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:

@@ -88,7 +88,8 @@ class Holders:
             return value
         if not is_torch(value, "nn.Module"):
             return self.first if id(self.first) in map(id, contents(value, "attributes").values()) else value
-        if list(value._modules) in (["module"], ["_orig_mod"]) and not (value._parameters or value._buffers):
+        children = list(value._modules.keys())  # TorchScript's mapping cannot be iterated.
+        if children in (["module"], ["_orig_mod"]) and not (value._parameters or value._buffers):
             return self._unwrapped(*value._modules.values())
         own, first = ({memory_of(array) for _, array in numbers_in(each)} for each in (value, self.first))
         return self.first if own <= first else value

@@ -2,23 +2,27 @@
 
 from collections.abc import Callable, Collection, Hashable, Mapping
 from functools import partial
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any, Literal
 
 import numpy as np
 from msgspec.structs import replace
 
 from drumline.errors import ResumeError
+from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.api import redoing_set_ups
 from drumline.training.checkpoints.format import VERSION, Moment, Origin, Packed, RankState
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried.arrays import Path, arrays_in, memory_of
+from drumline.training.member.carried.bytecode import reads_attribute
 from drumline.training.member.carried.carrier import Capture, Carrier
+from drumline.training.member.carried.frames import calls_below
 from drumline.training.member.carried.lent_arrays import LentArrays
 from drumline.training.member.carried.marks import Leaf, leaves_of, marks_below
 from drumline.training.member.determinism import compiled_shapes
 from drumline.training.member.determinism.generators import generator_states, restore_generators
 from drumline.training.member.files.mapped_files import MappedFiles
+from drumline.training.member.files.markers import Markers
 from drumline.training.member.files.own_files import OwnFiles
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.loop.table_use import TableUse
@@ -56,14 +60,11 @@ class Tracker:
         self.gradient_weights = GradientWeights()
         self.table_use = None if saved and saved.touched is None else TableUse()
         self.carrier = Carrier()
-        self.files, self.mapped = OwnFiles(), MappedFiles()
+        self.files, self.mapped = OwnFiles(Markers(self.carrier)), MappedFiles()
         self.has_lost_steps = False  # Whether a lost process may have run past the checkpoint.
         self.unsaved: list[str] = []  # The files, locks and the like that the last capture left out.
         # After a change of size it wraps each restore: see `resizing`.
         self.resize: Callable[[RankState, Callable[[RankState], None]], None] | None = None
-        # Due before the first batch at the new size, and after its step with that one's rows.
-        self.after_resize: Callable[[int | None], None] | None = None
-        self.rows = 0  # That this rank has finished, over all epochs.
         self.restore_tables: Callable[[Moment], None] = lambda _: None
         self.tables: Mapping[str, Any] = {}
         if saved and (origin := saved.origin):
@@ -281,7 +282,13 @@ class Tracker:
         return bool(self._schedulers and self._schedulers.follows(obj, path))
 
     def has_schedule_of_steps(self, epochs: int) -> bool:
-        return bool(self._schedulers and self._schedulers.most_steps() > epochs)
+        """It may, if a scheduler has counted more than epochs, or the user's code reads `gang.step`."""
+        frames = [call.frame for call in calls_below(self.carrier.top)]
+        functions = [leaf.value for leaf in self.leaves().values() if type(leaf.value) is FunctionType]
+        code = [each.f_code for each in frames if is_users(each.f_globals.get("__name__"))]
+        code += [each.__code__ for each in functions if is_users(each.__module__)]
+        is_stepped = bool(self._schedulers and self._schedulers.most_steps() > epochs)
+        return is_stepped or any(reads_attribute(each, "step") for each in code)
 
     def marks_in(self, saved: RankState) -> Collection[int]:
         """Call before the checkpoint has been restored for good."""
@@ -327,7 +334,6 @@ class Tracker:
             restore_generators(states := self._process_state_in(saved))
             if self._settings and "settings" in states:
                 self._settings.restore(states["settings"], self._is_resumed)
-            self.rows = states.get("rows", 0)
             self.files.restore(states.get("files", {}))
             self.files.restore_times(states)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
@@ -423,7 +429,6 @@ class Tracker:
                 name for name, obj in (self.objects | moved).items() if obj is not self._holders[name].first
             ]
             carried, self.unsaved = capture.pack(rebound, blobs), capture.unsaved
-        generators["rows"] = self.rows
         generators["gradient weights"] = self.gradient_weights.state()
         generators |= {"compiled shapes": compiled_shapes.chosen} if compiled_shapes.chosen else {}
         kept = {key: in_place.find_kept(self.objects[key[0]], found) for key, found in self._anchors.items()}

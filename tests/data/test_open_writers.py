@@ -1,0 +1,97 @@
+"""A text file that another program has open for writing may be half written."""
+
+import contextlib
+import fcntl
+import subprocess
+import tempfile
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.data.reading import read, write
+
+pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
+
+
+@contextlib.contextmanager
+def open_in_another_program(path, mode="a"):
+    with open(path, mode) as file:
+        other = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    with other:
+        yield other
+
+
+@pytest.mark.parametrize(("format", "text"), [("csv", "n\n1\n"), ("ndjson", '{"n": 1}\n')])
+@pytest.mark.parametrize("source", ["in", "in/a", "link"])
+def test_it_is_refused_until_it_is_closed(tmp_path, format, text, source):
+    (tmp_path / "link").symlink_to(path := write(tmp_path / "in/a", text))
+    rows = (reader := getattr(dl, f"read_{format}"))(tmp_path / source)
+    with open_in_another_program(path) as other:
+        for action in rows.count, rows.collect:
+            with pytest.raises(dl.InputError, match=rf"cat \(process {other.pid}\)"):
+                action()
+        assert reader(tmp_path / source, open_files="read").count() == 1
+    assert rows.count() == 1
+
+
+def test_another_jobs_submitted_program_counts(shared_cluster, tmp_path):
+    path = tmp_path / "a.csv"
+    program = f"""
+        import os, time
+        import drumline as dl
+
+        with open("{path}", "w") as file:
+            print("n", 1, sep=os.linesep, file=file, flush=True)
+            print("its own rows:", dl.read_csv(file.name).count(), flush=True)
+            while os.path.exists(file.name):
+                time.sleep(0.02)
+    """
+    job = shared_cluster.start_cli("submit", shared_cluster.write(program)).wait_for_output("its own rows: 1")
+    try:
+        with pytest.raises(dl.InputError, match="dl-program"):
+            dl.read_csv(path).count()
+    finally:
+        path.unlink(), job.wait()
+
+
+def test_another_reader_does_not_matter(tmp_path):
+    with open_in_another_program(path := write(tmp_path / "a.csv", "n\n1\n"), "r"):
+        assert dl.read_csv(path).count() == 1
+
+
+def test_nor_does_the_writer_of_a_partition_that_a_filter_skips(tmp_path):
+    paths = [write(tmp_path / f"day={day}/a.csv", "n\n1\n") for day in range(3)]
+    with open_in_another_program(paths[2]):
+        assert dl.read_csv(tmp_path).filter(pl.col("day") < 2).count() == 2
+
+
+def test_the_program_may_keep_its_own_file_open_and_hand_it_to_a_child(tmp_path):
+    with tempfile.NamedTemporaryFile("w", dir=tmp_path) as file:
+        print("n\n1", file=file, flush=True)
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file):
+            assert dl.read_csv(file.name).count() == 1
+            assert dl.get(dl.remote(lambda path: dl.read_csv(path).count()).remote(file.name)) == 1
+
+
+def test_so_may_an_actor(tmp_path):
+    @dl.remote
+    class Log:
+        def write(self):
+            self.file = open(tmp_path / "a.csv", "w")  # noqa: SIM115
+            print("n\n1", file=self.file, flush=True)
+
+    log = Log.remote()
+    dl.get(log.write.remote())
+    assert dl.read_csv(tmp_path / "a.csv").count() == 1
+
+
+def test_a_file_system_that_grants_no_lease_shows_no_writer(tmp_path, monkeypatch):
+    def as_on_nfs(file, command, *arguments, call=fcntl.fcntl):
+        if command == fcntl.F_SETLEASE:
+            raise BlockingIOError
+        return call(file, command, *arguments)
+
+    monkeypatch.setattr(fcntl, "fcntl", as_on_nfs)
+    with open_in_another_program(path := write(tmp_path / "a.csv", "n\n1\n"), "r"):
+        assert read(dl.read_csv(path)).height == 1

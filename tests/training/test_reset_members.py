@@ -1,0 +1,41 @@
+"""A reset restarts a gang, and spends none of its restarts."""
+
+import contextlib
+import os
+import socket
+
+import psutil
+import pytest
+
+import drumline as dl
+from drumline.protocol.control_messages import NODE_RETURN_S
+from drumline.protocol.node_messages import RESET_EXIT_CODE
+from drumline.training.failures import GenerationLostError, Restarts
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_reset_spends_none_of_a_gangs_restarts(connected, workers):
+    def fit(gang):
+        if gang.generation < 3 and gang.rank == 0:
+            for each in psutil.Process().net_connections("all"):
+                with contextlib.suppress(OSError), socket.socket(fileno=os.dup(each.fd)) as link:
+                    link.shutdown(socket.SHUT_RDWR)
+        gang.barrier()
+        return gang.generation
+
+    assert dl.train(fit, workers=workers, max_restarts=0).values == [3] * workers
+
+
+def test_a_task_that_exits_with_the_code_of_a_reset_has_crashed(connected):
+    with pytest.raises(dl.WorkerCrashedError, match=f"code {RESET_EXIT_CODE}"):
+        dl.get(dl.remote(lambda: os._exit(RESET_EXIT_CODE)).remote())
+
+
+def test_resets_count_once_they_have_long_kept_a_gang_from_saving():
+    restarts, reset = Restarts(0), GenerationLostError("a reset", is_reset=True)
+    restarts.on_lost(reset, 0)
+    restarts.on_saved()
+    for now in 1000, 1001, 1000 + NODE_RETURN_S:
+        restarts.on_lost(reset, now)
+    with pytest.raises(dl.GangFailedError, match="a reset"):
+        restarts.on_lost(reset, 1001 + NODE_RETURN_S)
