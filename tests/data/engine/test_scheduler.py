@@ -197,6 +197,35 @@ def test_a_straggler_is_raced_on_another_node_and_then_stopped():
     assert not world.scan.missing and not world.running
 
 
+@pytest.mark.xfail(strict=True, reason="it stays until the stage is closed")
+@pytest.mark.parametrize("is_stopped_first", [True, False])
+def test_what_a_stopped_attempt_may_have_stored_is_deleted(is_stopped_first):
+    world = World(nodes=2, slots=2, width=4)
+    scheduler = world.scheduler
+    scheduler.demand("query", world.scan, range(4))
+    world.decide()
+    slow, *others = world.running
+    world.now += OVERDUE_S / 5
+    for executor in others:
+        world.finish(executor)
+    scheduler.tick(now := world.now + OVERDUE_S * 0.9)
+    world.now = now
+    world.decide()
+    [second], task = world.running.keys() - {slow}, world.running[slow][1]
+
+    def discarded():
+        return {each.node for each in scheduler.decide(now) if isinstance(each, s.Discard)}
+
+    if is_stopped_first:
+        scheduler.stop_rivals(second, now)
+    world.finish(second)
+    scheduler.executor_gone(slow)
+    assert discarded() == {world.node_of[slow]}
+    scheduler.withdraw("query")
+    scheduler.release(world.scan, task)  # The attempt may have gone on until then.
+    assert discarded() == {world.node_of[slow], world.node_of[second]}
+
+
 @pytest.mark.parametrize("seed", range(150))
 def test_any_faults_end_with_the_demand_met_and_no_slot_held(seed):
     chance, world = random.Random(seed), World(width=12)
