@@ -46,7 +46,7 @@ WAITING = """
 def run(cluster, program, **modules):
     for name, source in modules.items():
         cluster.write(source, f"{name}.py")
-    return cluster.run(EVERY_WAY + program, timeout=60).stdout.splitlines()
+    return cluster.run(EVERY_WAY + program).stdout.splitlines()
 
 
 def test_each_call_runs_in_the_programs_folder_at_that_moment(shared_cluster):
