@@ -197,7 +197,6 @@ def test_a_straggler_is_raced_on_another_node_and_then_stopped():
     assert not world.scan.missing and not world.running
 
 
-@pytest.mark.xfail(strict=True, reason="it stays until the stage is closed")
 @pytest.mark.parametrize("is_stopped_first", [True, False])
 def test_what_a_stopped_attempt_may_have_stored_is_deleted(is_stopped_first):
     world = World(nodes=2, slots=2, width=4)

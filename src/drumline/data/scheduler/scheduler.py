@@ -268,6 +268,7 @@ class Scheduler:
             self._effects.append(Discard(state.node, stage, task, output))
         elif stage.record(task, output):
             self._move(stage, task, state.node if output.size else NOWHERE)
+            self._discard_abandoned(stage, task)
             if self._queue:
                 self._queue.made(stage, task)
             for span in stage.needs[task].lazy_spans():
@@ -670,8 +671,11 @@ class Scheduler:
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))
         self._requeue(self._executors[executor].tasks)
-        while self._executors[executor].tasks:
+        while tasks := self._executors[executor].tasks:
+            stage, task = tasks[0]
             self._drop_attempt(executor)
+            stage.abandoned.setdefault(task, set()).add(self._executors[executor].node)
+            self._discard_abandoned(stage, task)
         self._staffed[node := self._executors.pop(executor).node] -= 1
         if not self._staffed[node]:
             del self._staffed[node]
@@ -696,10 +700,19 @@ class Scheduler:
     def _delete(self, stage: Stage, task: int) -> None:
         holder, output = stage.holders[task], stage.outputs[task]
         if holder and output:
+            self._discard_abandoned(stage, task)
+            stage.abandoned.pop(task, None)
             self._move(stage, task, None)
             self._effects.append(Discard(holder, stage, task, output))
             if second := stage.seconds.pop(task, None):
                 self._effects.append(Discard(second, stage, task, output))
+
+    def _discard_abandoned(self, stage: Stage, task: int) -> None:
+        """A stopped attempt may have stored its output, under the names of the one that counts."""
+        holder, output = stage.holders[task], stage.outputs[task]
+        if holder and output and (nodes := stage.abandoned.get(task)):
+            spare = sorted(nodes - {holder, stage.seconds.get(task)})
+            self._effects += (Discard(node, stage, task, output) for node in spare)
 
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
         stage.move(task, holder)

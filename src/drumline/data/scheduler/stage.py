@@ -71,6 +71,7 @@ class Stage:
         self.bytes_on: Counter[str] = Counter()  # By holder.
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
         self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
+        self.abandoned: dict[int, set[str]] = {}  # By task: nodes where an attempt at it was stopped.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
         self.moved_at = array("q", [0]) * len(needs)  # By task: the version since which it has its holder.
