@@ -26,6 +26,25 @@ def test_a_reset_spends_none_of_a_gangs_restarts(connected, workers):
     assert dl.train(fit, workers=workers, max_restarts=0).values == [3] * workers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a reset")
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("how", ["exec", "closed"])
+def test_a_member_that_ends_its_own_connections_has_crashed(connected, how, workers):
+    def fit(gang):
+        if gang.generation < 3 and gang.rank == 0:
+            if how == "exec":
+                os.execvp("sleep", ["sleep", "600"])
+            os.closerange(3, 1024)
+        gang.barrier()
+
+    try:
+        dl.train(fit, workers=workers, max_restarts=0)
+    except dl.GangFailedError as error:
+        assert how != "exec" or "replaced itself with another program" in str(error)
+    else:
+        raise AssertionError("it was restarted")
+
+
 def test_a_task_that_exits_with_the_code_of_a_reset_has_crashed(connected):
     with pytest.raises(dl.WorkerCrashedError, match=f"code {RESET_EXIT_CODE}"):
         dl.get(dl.remote(lambda: os._exit(RESET_EXIT_CODE)).remote())
