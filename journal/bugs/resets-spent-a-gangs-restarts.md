@@ -13,4 +13,6 @@ The gang still restarts. Making its connections again was not tried: the native 
 
 **Cost.** A firewall that rejects only the workers' ports fails a run 300 s later than before. So does a training function that exits with code 104.
 
+[A member that ends its own connections](exec-passed-for-a-reset.md) at first passed for a reset too.
+
 **Tests.** `tests/training/test_reset_members.py`, and `tests/faults/scenarios/test_two_gangs_under_resets.py`, which has the default limit again.

@@ -261,6 +261,7 @@ def descendants(pids: Iterable[int]) -> list[int]:
 class ProcessStat(NamedTuple):
     state: str  # "T" if a signal stopped it. One that a debugger or profiler holds has "t".
     group: int
+    flags: int
     threads: int
     started_ticks: int
     wait_status: int  # From its end until it is reaped.
@@ -270,12 +271,17 @@ class ProcessStat(NamedTuple):
         # The first thread is a zombie while the others still hold the process's ports and locks.
         return self.state in "ZX" and self.threads <= 1
 
+    @property
+    def is_fork(self) -> bool:
+        """Whether it has yet to call `exec`."""
+        return bool(self.flags & 0x40)  # PF_FORKNOEXEC
+
 
 def stat_of(pid: int | str) -> ProcessStat:
     """From the fields of /proc/PID/stat, as proc(5) numbers them. The name before them may hold spaces."""
     with open(f"/proc/{pid}/stat", "rb", buffering=0) as stat:
         fields = stat.read().rpartition(b")")[2].split()
-    return ProcessStat(fields[0].decode(), *(int(fields[number - 3]) for number in (5, 20, 22, 52)))
+    return ProcessStat(fields[0].decode(), *(int(fields[number - 3]) for number in (5, 9, 20, 22, 52)))
 
 
 def ticks_since_boot() -> int:

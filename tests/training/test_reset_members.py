@@ -26,7 +26,6 @@ def test_a_reset_spends_none_of_a_gangs_restarts(connected, workers):
     assert dl.train(fit, workers=workers, max_restarts=0).values == [3] * workers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a reset")
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("how", ["exec", "closed"])
 def test_a_member_that_ends_its_own_connections_has_crashed(connected, how, workers):

@@ -102,6 +102,7 @@ class Forker:
             else:
                 raise OSError("the process that forks them keeps ending; see the node's log")
             process = self._processes.watch(info.pid)
+            process.forbid_exec()
             process.ended.add_done_callback(lambda _: parent.reap(info.pid))
             return info, process
 

@@ -30,8 +30,11 @@ class Exit(NamedTuple):
     cause: EndCause
     code: int  # Negative for a signal.
     overuse: Overuse | None = None
+    is_replaced: bool = False
 
     def describe(self) -> str:
+        if self.is_replaced:
+            return "its process replaced itself with another program (`exec`). Use `subprocess.run` instead"
         if self.cause == "lease ended":
             return "its lease ended"
         if self.cause == "stopped":
@@ -52,6 +55,7 @@ class Process:
         self._cause: EndCause | None = None
         self._overuse: Overuse | None = None
         self._checks_found_stopped = 0
+        self._must_stay_a_fork = self._is_replaced = False
         self._oom_kills_before = linux.oom_kills()
 
     def signal(self, number: int) -> None:
@@ -66,10 +70,17 @@ class Process:
         self._overuse = overuse
         self.kill("memory")
 
-    def kill_if_stopped(self) -> None:
+    def forbid_exec(self) -> None:
+        """It closes a worker's connections, which only the node can tell from a reset."""
+        self._must_stay_a_fork = linux.stat_of(self.pid).is_fork
+
+    def check(self) -> None:
+        stat = linux.stat_of(self.pid)
+        if self._must_stay_a_fork and not stat.is_fork and not stat.ended:
+            self._is_replaced = True
+            self.kill("exited")
         # Checks are counted, not timed: while the whole node is paused there are none.
-        is_stopped = linux.stat_of(self.pid).state == "T"
-        self._checks_found_stopped = self._checks_found_stopped + 1 if is_stopped else 0
+        self._checks_found_stopped = self._checks_found_stopped + 1 if stat.state == "T" else 0
         if self._checks_found_stopped >= STOP_CHECKS_BEFORE_KILL:
             self.kill("stopped")
 
@@ -78,7 +89,8 @@ class Process:
         cause: EndCause = "exited"
         if code == -signal.SIGKILL:
             cause = self._cause or ("memory" if linux.oom_kills() > self._oom_kills_before else "exited")
-        self.ended.set_result(Exit(cause, code, self._overuse if cause == "memory" else None))
+        overuse = self._overuse if cause == "memory" else None
+        self.ended.set_result(Exit(cause, code, overuse, self._is_replaced))
 
 
 class Processes:
@@ -129,4 +141,4 @@ class Processes:
             self._loop.call_later(STOP_CHECK_INTERVAL_S, self._check) if self._watched else None
         )
         for process in self._watched.values():
-            process.kill_if_stopped()
+            process.check()

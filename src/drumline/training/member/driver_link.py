@@ -51,6 +51,11 @@ class DriverLink:
         for stream in (sys.stdout, sys.stderr):
             with contextlib.suppress(OSError, ValueError):
                 stream.flush()
+        try:
+            os.fstat(self.channel.fileno())
+        except OSError:  # No reset does that.
+            print("drumline: the training function has closed Drumline's file descriptors", file=sys.stderr)
+            os._exit(1)
         with contextlib.suppress(OSError):
             if last_word:
                 self.channel.notify(last_word)
