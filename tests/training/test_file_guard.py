@@ -9,6 +9,7 @@ import sys
 
 import pytest
 
+from drumline import libc_shim
 from drumline.rpc.idle import is_readable
 from tests.support.seccomp import skip_without_file_guard
 
@@ -193,3 +194,48 @@ def test_threads_and_children_write_after_the_switch_and_a_lost_supervisor_is_a_
         overseer.send(b".")
         assert (process.stdout.read(), process.wait()) == (b"", -signal.SIGKILL)
     assert {path.name for path in tmp_path.iterdir()} == {"forked", "shell", *map(str, range(200))}
+
+
+CONNECTS_UNDER_AN_ALARM = """
+import ctypes, errno, os, signal, socket
+from drumline.training.member.replicas.file_guard import FileGuard
+
+def connect_often(family, address, kind, waits):
+    with socket.socket(family, kind) as server:
+        server.bind(address)
+        if is_stream := kind == socket.SOCK_STREAM:
+            server.listen()
+        for _ in range(500):
+            with socket.socket(family, kind) as client:
+                client.settimeout(None if waits else 60)
+                client.connect(server.getsockname())
+                assert client.getpeername() and os.get_blocking(client.fileno()) == waits
+                if is_stream:
+                    server.accept()[0].close()
+
+def is_ended(family, address):
+    with socket.socket(family) as server, socket.socket(family) as first, socket.socket(family) as late:
+        server.bind(address), server.listen(0), first.connect(name := server.getsockname())
+        if family == socket.AF_INET:
+            name = name[1].to_bytes(2) + socket.inet_aton(name[0]) + bytes(8)
+        name = bytes(ctypes.c_ushort(family)) + name
+        failed = ctypes.CDLL(None, use_errno=True).connect(late.fileno(), name, len(name))
+        return bool(failed) and ctypes.get_errno() == errno.EINTR
+
+overseer, theirs = socket.socketpair()
+FileGuard(theirs)
+overseer.send(b".")  # A lifted guard is still asked.
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
+for place in (socket.AF_INET, ("127.0.0.1", 0)), (socket.AF_UNIX, ""):
+    for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
+        connect_often(*place, kind, waits=True), connect_often(*place, kind, waits=False)
+    assert is_ended(*place)
+os._exit(0)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="connect is not repeated")
+def test_an_alarm_fails_no_connect_but_ends_a_real_wait():
+    command = [sys.executable, "-c", CONNECTS_UNDER_AN_ALARM]
+    assert subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), timeout=180).returncode == 0
