@@ -7,6 +7,8 @@ filter lets tests of paths pass, since Python makes so many, so those of other c
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdlib.h>
@@ -152,7 +154,31 @@ static __thread int is_own_connection;
 
 void drumline_expect_own_connection(void) { is_own_connection = 1; }
 
-WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0; CALL)
+static int tcp_state(int end) {
+    struct tcp_info info;
+    socklen_t size = sizeof info;
+    return getsockopt(end, IPPROTO_TCP, TCP_INFO, &info, &size) ? 0 : info.tcpi_state;
+}
+
+/* Callers take EINTR to mean that it is under way, so that stands only if it has to wait for its peer. */
+static long connect_again(function real, int end, long address, long size) {
+    long result;
+    int flags = fcntl(end, F_GETFL), may_wait = !(flags & O_NONBLOCK), state = tcp_state(end);
+    if (may_wait && state) {
+        for (; state == TCP_CLOSE; state = tcp_state(end))
+            if ((int)(result = real(end, address, size)) >= 0 || errno != EINTR) return result;
+        return errno = EINTR, -1;
+    }
+    fcntl(end, F_SETFL, flags | O_NONBLOCK); /* Other sockets do not show whether they have waited. */
+    REPEAT((int)(result = real(end, address, size)) < 0, 0);
+    if ((int)result < 0 && may_wait && (errno == EAGAIN || errno == EINPROGRESS || errno == EALREADY))
+        errno = EINTR;
+    fcntl(end, F_SETFL, flags);
+    return result;
+}
+
+WRAP(connect, if (!is_own_connection) drumline_has_connected = 1; is_own_connection = 0;
+     if ((int)CALL < 0 && errno == EINTR) result = connect_again(real, a, b, c))
 
 /* A ring counts as having tested any path. Each event loop of libuv asks for one, but works without it. */
 static int is_in_libuv(void *address) {

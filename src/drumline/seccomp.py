@@ -280,7 +280,7 @@ def _protect_or_end(pid: int, action: int) -> None:
 
 
 def _restart_calls_after_signals() -> None:
-    """A call that waits for its answer fails if a handler runs, and `libc_shim` cannot repeat `connect`.
+    """A call that waits for its answer fails if a handler runs, and `libc_shim` cannot repeat them all.
 
     PyTorch's loader has a handler for its children's ends. Other signals are meant to cut a wait short.
     """

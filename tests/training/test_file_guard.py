@@ -235,7 +235,6 @@ os._exit(0)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="connect is not repeated")
 def test_an_alarm_fails_no_connect_but_ends_a_real_wait():
     command = [sys.executable, "-c", CONNECTS_UNDER_AN_ALARM]
     assert subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), timeout=180).returncode == 0
