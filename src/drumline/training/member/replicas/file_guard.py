@@ -106,7 +106,7 @@ class _Judge:
         self._made_in_set_up: set[Path] = set()  # The twin has run set-up too, so it uses other files.
         self._temporary = {Path(os.path.realpath(each)) for each in (temporary, "/dev/shm")}
         self._keeps_pace = False
-        self.allowed: set[int] = set()  # The inodes of Drumline's sockets, until they connect.
+        self.allowed: set[int] = set()  # The inodes of Drumline's sockets. A signal can repeat a call.
 
     def keep_pace(self) -> None:
         self._keeps_pace, self._made_in_set_up = True, self._made
@@ -120,10 +120,7 @@ class _Judge:
         match call:
             case "connect" | "sendto":
                 at, length = arguments[1:3] if call == "connect" else arguments[4:6]
-                if (
-                    inode := os.stat(f"/proc/{pid}/fd/{ctypes.c_int(arguments[0]).value}").st_ino
-                ) in self.allowed:
-                    self.allowed.remove(inode)
+                if os.stat(f"/proc/{pid}/fd/{ctypes.c_int(arguments[0]).value}").st_ino in self.allowed:
                     return ""
                 return self._contacting(pid, question.read(at, length & 0xFF))
             case "io_uring_setup":
