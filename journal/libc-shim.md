@@ -29,7 +29,7 @@ The nightly example and two writes with functions made 367 questions, none of th
 
 The first version read `/proc/self/maps` between installing the filter and handing its listener over, so every watched worker waited for ever.
 
-A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, those of a static program where Yama keeps the watcher out of its memory, and a guarded copy's `connect`.
+A signal can still fail `dlopen`, the opens inside other functions of libc that are not wrapped, and those of a static program where Yama keeps the watcher out of its memory. A guarded copy's `connect` [is now repeated](bugs/signal-left-a-socket-unconnected.md).
 
 ## Tests that go past the library
 

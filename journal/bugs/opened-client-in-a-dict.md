@@ -7,4 +7,17 @@ Unpickling a singleton ran its `__new__`, which filled the class's variable, so 
 
 A list has no key to hide, and a listed cache that a call only reads looks just like a missed set-up, so both are still refused.
 
-An independent check (a model) found that a lazy connection of the script itself is refused too, once the program has opened it. A worker does not run the script, so it has no first value to go back to. No fix was tried, since the error is loud and `__per_process__` gets past it. The expected failure is `test_a_worker_opens_the_scripts_own_lazy_connection`.
+An independent check (a model) found that a lazy connection of the script itself is refused too, once the program has opened it. A worker does not run the script, so it has no first value to go back to. The expected failure is `test_a_worker_opens_the_scripts_own_lazy_connection`.
+
+## Four attempts at the rest
+
+Each was built, and run with a sound program and with a twin that is refused today too. Each gave the sound one its right answer, and the twin a wrong one with no error. So the refusals stay, and `__per_process__` gets past them.
+
+| Attempt | The twin | Program | Worker |
+|---|---|---|---|
+| The script's lazy connection begins as `None` | The script had opened another database itself | 2 | 1 |
+| A list arrives without its connections | A sum over two shards, with `if not shards` above it | 3 | 1 |
+| A listed number may be read as imported | A `once` function sets it | 5 | 0 |
+| A decorator's flag arrives unset | The program had called the set-up with another argument | "chosen" | "default" |
+
+The first could borrow the test that modules have for [other arguments](worker-opened-the-default-database.md). That was not built: the test has open silent bugs, which the script would get in place of a refusal. A `sessionmaker` was not tried.
