@@ -110,6 +110,16 @@ def test_hive_folders_become_columns(tmp_path, format):
     assert read(pruned, predicate=(pl.col("v") > 1) & (pl.col("n") < 3))["v"].to_list() == [2, 3]
 
 
+@pytest.mark.parametrize("format", FORMATS)
+@pytest.mark.parametrize("dtype", [None, pl.String, pl.Categorical, pl.Enum(["", "Oslo"])])
+def test_an_empty_key_is_a_text_among_texts_and_a_null_among_numbers(tmp_path, format, dtype):
+    for v, folder in enumerate(["city=/n=1", "city=Oslo/n=", "city=__HIVE_DEFAULT_PARTITION__/n=2"]):
+        save(tmp_path / f"{folder}/a.{format}", {"v": [v]})
+    rows = reader(format)(tmp_path, hive_schema=dtype and {"city": dtype})
+    assert read(rows).rows() == [(0, "", 1), (1, "Oslo", None), (2, None, 2)]
+    assert read(rows, predicate=pl.col("city") != "Oslo")["v"].to_list() == [0]
+
+
 def test_a_hive_key_that_the_files_also_hold_is_read_once(tmp_path):
     rows = pl.DataFrame({"k": ["01", "02"], "v": [1, 2]})
     rows.write_parquet(tmp_path, partition_by="k")

@@ -319,6 +319,14 @@ def test_a_partition_that_was_dropped_may_get_an_empty_folder_again(tmp_path):
         assert dl.read_parquet(tmp_path).count() == 2
 
 
+def test_an_empty_text_is_not_the_partition_of_nulls(tmp_path):
+    dl.from_polars(pl.DataFrame({"city": [None, "Oslo"], "id": 1})).write_parquet(
+        tmp_path, partition_by="city"
+    )
+    dl.range(1).write_parquet(tmp_path / "city=")
+    assert dl.read_parquet(tmp_path).collect()["city"].sort().to_list() == [None, "", "Oslo"]
+
+
 def test_none_is_the_partition_of_nulls_among_numbers(tmp_path):
     by_day([1, None]).write_parquet(tmp_path, partition_by="day")
     with pytest.raises(dl.PlanError, match="the same partition"):

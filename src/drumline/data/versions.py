@@ -149,6 +149,11 @@ class Version(IntEnum):
         return self >= Version.V0_7
 
     @property
+    def reads_empty_keys(self) -> bool:
+        """Whether the folder `key=` has an empty text, if the key is a text. Earlier, it had a null."""
+        return self >= Version.V0_7
+
+    @property
     def copies_functions_frames(self) -> bool:
         """Whether a function's frames are copied. A copy may have another size, and so end another block."""
         return self >= Version.V0_7

@@ -39,6 +39,22 @@ class Writer:
 
 dl.get((writer := Writer.remote()).work.remote())
 """,
+    "the constructor of an actor that a lost task had built": """
+@dl.remote
+class Writer:
+    def __init__(self):
+        add(rows(1))
+
+    def ready(self):
+        pass
+
+@dl.remote
+def work():
+    dl.get(Writer.remote().ready.remote())
+    die_once()
+
+dl.get(work.remote())
+""",
     "through memory, in a task that raised": """
 @dl.remote(retry_exceptions=True)
 def work():

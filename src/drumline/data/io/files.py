@@ -300,7 +300,7 @@ class FileSource:
             wanted = {
                 each
                 for each in folders
-                if pl.DataFrame(partition_values(each, self.hive)).filter(tests).height
+                if pl.DataFrame(partition_values(each, self.hive, options)).filter(tests).height
             }
             portions = [portion for portion in portions if _folder(portion.file) in wanted]
         return portions
@@ -336,7 +336,7 @@ class FileSource:
             return folder, portion.file.path if self._path_column in used else ""
 
         for (folder, path), run in groupby(portions, origin):
-            partition = partition_values(folder, self.hive)
+            partition = partition_values(folder, self.hive, options)
             if tests and pl.DataFrame(partition).filter(tests).is_empty():
                 continue
             constants = [pl.lit(value).first() for value in partition if value.name in used]

@@ -9,16 +9,21 @@ from urllib.parse import unquote
 import polars as pl
 
 from drumline.data.io import times
-from drumline.data.io.numbers import DAY_OR_MONTH, may_be_rounded, zero_padded
+from drumline.data.io.numbers import DAY_OR_MONTH, is_text, may_be_rounded, zero_padded
+from drumline.data.io.source import ScanOptions
 from drumline.errors import InputError
 
 NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
-_NULLS = ("", NULL_FOLDER)
 
 
 def partition_of(folder: str) -> dict[str, str | None]:
+    """An empty value is None too. It is a text only if its key's type is."""
+    return {key: text or None for key, text in _texts_of(folder).items()}
+
+
+def _texts_of(folder: str) -> dict[str, str | None]:
     pairs = (part.split("=", 1) for part in folder.split("/") if "=" in part[1:])
-    return {unquote(key): None if value in _NULLS else unquote(value) for key, value in pairs}
+    return {unquote(key): None if value == NULL_FOLDER else unquote(value) for key, value in pairs}
 
 
 def as_text(key: pl.Series) -> pl.Series:
@@ -68,9 +73,9 @@ def has_short_years(folders: Collection[str], key: str) -> bool:
         return False
 
 
-def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
+def partition_values(folder: str, schema: Mapping[str, Any], options: ScanOptions) -> list[pl.Series]:
     """One value for each key."""
-    partition = partition_of(folder)
+    partition, texts = partition_of(folder), _texts_of(folder)
     values = []
     for key, dtype in schema.items():
         if key not in partition:
@@ -78,6 +83,9 @@ def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
                 f"{folder}: its files are in no {key}=... folder, as the others are. "
                 "Move them, or pass hive_partitioning=False."
             )
+        if texts[key] == "" and is_text(dtype) and not options.takes_empty_key_for_null:
+            values.append(pl.Series(key, [""]).cast(dtype, strict=False))
+            continue
         text = pl.Series([partition[key]], dtype=pl.String)
         for _, cause in times.changes(text, dtype, is_guessed=False) if times.is_dated(dtype) else ():
             raise InputError(f"{folder}: {partition[key]!r}, the value of {key!r} for hive_schema=, {cause}")
@@ -97,10 +105,11 @@ def same_partitions(name: str, siblings: Iterable[str]) -> list[str]:
     if value == "None" and _type_of(key, set(values.values())) != pl.String:
         value = None
     texts = {value, *values.values()}
+    if (dtype := _type_of(key, texts)) == pl.String:
+        return [each for each in values if _texts_of(each) == _texts_of(name)]
     meanings: dict[str | None, object] = {each: each for each in texts}
-    if (dtype := _type_of(key, texts)) != pl.String:
-        with suppress(pl.exceptions.PolarsError):
-            meanings = dict(zip(texts, _parse(texts, schema={"value": dtype}).to_physical(), strict=True))
+    with suppress(pl.exceptions.PolarsError):
+        meanings = dict(zip(texts, _parse(texts, schema={"value": dtype}).to_physical(), strict=True))
     return [each for each in values if meanings[values[each]] == meanings[value]]
 
 

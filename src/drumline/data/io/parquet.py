@@ -172,7 +172,7 @@ class _Reader:
         if not named:
             return footer
         if (columns, folder) not in self._keyed:
-            # A note is more exact than the name that was made from it, which cannot show an empty text.
+            # A note is more exact than the name that was made from it.
             # Before release 0.5.0, a time of day's name had whole seconds.
             kept = {
                 name
@@ -180,7 +180,8 @@ class _Reader:
                 if named.get(name) in (as_text(key).item() or None, key.cast(pl.String).item() or None)
             }
             news = {name: request.schema[name] for name in named if name not in kept}
-            self._keyed = {(columns, folder): columns.with_values(partition_values(folder, news))}
+            values = partition_values(folder, news, request.options)
+            self._keyed = {(columns, folder): columns.with_values(values)}
         footer = copy.copy(footer)
         footer.columns = self._keyed[columns, folder]
         return footer

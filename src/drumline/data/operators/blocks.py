@@ -70,7 +70,10 @@ class ReadSplit:
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
         options = ScanOptions(True, True, key_test, ranges, context.version.parses_plain_lines)
         options = PLAIN_SCAN if context.version.is_old else options
-        return options._replace(takes_nan_for_null=not context.version.doubts_json_nans)
+        return options._replace(
+            takes_nan_for_null=not context.version.doubts_json_nans,
+            takes_empty_key_for_null=not context.version.reads_empty_keys,
+        )
 
 
 def is_text(source: Source) -> bool:

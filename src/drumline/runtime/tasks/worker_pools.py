@@ -30,7 +30,7 @@ from drumline.runtime.tasks.messages import (
     Value,
     failed,
 )
-from drumline.runtime.tasks.notes import JobNotes
+from drumline.runtime.tasks.notes import JobNotes, Run
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
@@ -235,9 +235,13 @@ class ActorSupervisor:
     """One actor's process, and its successors. Every call that it is given gets a result or an error."""
 
     def __init__(
-        self, job: JobState, order: CreateActor, on_exit: Callable[["ActorSupervisor"], None]
+        self,
+        job: JobState,
+        order: CreateActor,
+        made_in: Run | None,
+        on_exit: Callable[["ActorSupervisor"], None],
     ) -> None:
-        self._job, self.order, self._on_exit = job, order, on_exit
+        self._job, self.order, self._made_in, self._on_exit = job, order, made_in, on_exit
         self._definition = job.definitions[order.constructor.function]
         self._setting = job.setting_of(order.constructor)
         self.name = order.constructor.name or self._definition.name
@@ -331,7 +335,7 @@ class ActorSupervisor:
 
     def _submit_constructor(self, earlier_runs: int = 0) -> TaskRecord:
         task = TaskRecord(replace(self.order.constructor), self.name, self._definition, self._setting)
-        task.runs = earlier_runs
+        task.runs, task.made_in = earlier_runs, self._made_in
         self._job.references.submit(task)
         return task
 
