@@ -69,7 +69,7 @@ requests for each file while markers shut the table.
 |---|---|
 | Final names at once, and a manifest | Other libraries would read a mixture for the whole write, not only its commit |
 | A folder for each version | Other libraries would read all versions |
-| Multipart uploads that the commit completes | An upload completes only once, which would fence late requests for every reader. It needs further rights, leaves billed parts that no listing shows, and could not be tried on Amazon's service. It is the next step |
+| Multipart uploads that the commit completes | An upload completes only once, which would fence late requests for every reader. It needs further rights, leaves billed parts that no listing shows, and could not be tried on Amazon's service. [It later failed on SeaweedFS](bugs/late-s3-copy.md) |
 | Receipts tell which files are dead | Chosen. It protects Drumline's readers only |
 
 A part is dead if a later receipt covers its folder, and it landed within an hour of its own receipt. Without the hour, a partition that an operator restores

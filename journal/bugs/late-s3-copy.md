@@ -6,13 +6,16 @@ A request that reaches the store late finds no source. What is left is a copy th
 
 A folder for each version would not help, since they read all folders below the table's.
 
-A multipart copy may. It was tried by itself on SeaweedFS 4.18, where the object was deleted as soon as a rival request had its answer:
+A multipart copy seemed a way out, since an upload completes only once and a successor can abort it. It was tried on SeaweedFS 4.18, where the object was deleted as soon as a rival request had its answer:
 
 | A completion raced with | Rounds | The object came back |
 |---|---|---|
 | An abort of its upload | 60 | Never |
 | Two repeats of itself | 13, of over 2 s each | Never |
+| A repeat and an abort, while its own gateway was paused | 79 | 3 times |
 
-Those completions were not stalled inside the store, and Amazon's S3 was not tried. There was no time to build it into the commit. Each upload's id would have to be stored in the plan, so that whoever finishes a dead writer's commit can end that upload. Each file would take three requests in place of one, and a killed writer's uploads would stay, unlisted, until a lifecycle rule ends them.
+The last is the fault behind this bug. Two gateways served one filer, and one was paused 1 to 15 ms after it was sent the completion. Through the other, the repeat, the abort and the deletion all succeeded, in the three bad rounds after 18 s. The paused one then woke and stored the object, which was listed and could be read.
+
+So a multipart copy does not fence a request that stalls inside this store, and it was not built into the commit. It would also take three requests for each file, and leave a killed writer's uploads unlisted. Amazon's S3 could not be tried.
 
 `tests/data/test_s3.py` has the expected failure, `test_another_library_leaves_out_a_file_that_s3_copied_late`.
