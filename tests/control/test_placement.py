@@ -10,8 +10,10 @@ from drumline.control.scheduling.measurements import LANDMARKS, REPORT_HALF_LIFE
 from drumline.control.scheduling.placement import GangNeeds, place
 from drumline.control.scheduling.step_model import Candidate, StepLoad, step_around_s
 from drumline.protocol.control_messages import NODE_RETURN_S, Heartbeat, Processor, SpeedSample
+from drumline.protocol.drain_messages import Drain
 from drumline.protocol.sum_tree import ranks_in, sum_tree
 from drumline.protocol.types import NodeInfo
+from tests.control import test_draining as draining
 from tests.control.harness import Bench
 
 LIGHT, HEAVY = StepLoad(0.0005, 42_000, 40_000), StepLoad(0.010, 42_000, 600_000)
@@ -232,3 +234,40 @@ def test_it_does_not_wait_for_its_own_actor_nor_for_ever_for_anothers(is_own):
     answer = program.admit(program.open_run(4, name="model", resume=True))
     bench.wait(1 if is_own else NODE_RETURN_S + 1)
     assert answer.done and nodes_of(answer) == {"n0", "n1"}
+
+
+def placed_on_another_kind():
+    """A run has saved on n0 and n1, and has had to start again on another kind."""
+    bench = Bench(nodes=4, slots=2, hosts=4)
+    for id in "n2", "n3":
+        bench.kill(id)
+        bench.nodes[id].processor = Processor("newer")
+    program = bench.program()
+    program.admit(run := program.open_run(2, name="model")).result()
+    bench.register("n2"), bench.register("n3")
+    program.commit(run, 1, holders=["n2", "n3"]).result()
+    bench.kill("n0"), bench.kill("n1")
+    answer = program.admit(run, after=0)
+    bench.wait(NODE_RETURN_S + 5)
+    assert nodes_of(answer) <= {"n2", "n3"}
+    return bench, program, run, nodes_of(answer)
+
+
+@pytest.mark.parametrize(
+    "has_saved", [pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError)), True]
+)
+def test_a_runs_kind_of_processor_is_that_of_its_checkpoint(has_saved):
+    bench, program, run, _ = placed_on_another_kind()
+    if has_saved:
+        program.commit(run, 2, generation=1).result()
+    bench.register("n0"), bench.register("n1")
+    answer = program.admit(run, after=1)
+    bench.wait(5)
+    assert nodes_of(answer) <= ({"n2", "n3"} if has_saved else {"n0", "n1"})
+
+
+def test_a_drain_looks_for_room_on_the_kind_that_a_gang_is_on():
+    bench, program, run, nodes = placed_on_another_kind()
+    bench.send(Drain(min(nodes), "asked"))
+    draining.answer(bench, program, staying={run.id: "no replica"})
+    assert draining.was_asked_to_yield(bench, program)
