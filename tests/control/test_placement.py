@@ -243,7 +243,7 @@ def placed_on_another_kind():
         bench.kill(id)
         bench.nodes[id].processor = Processor("newer")
     program = bench.program()
-    program.admit(run := program.open_run(2, name="model")).result()
+    program.admit(run := program.open_run(2, name="model", terms={"seed": "0"})).result()
     bench.register("n2"), bench.register("n3")
     program.commit(run, 1, holders=["n2", "n3"]).result()
     bench.kill("n0"), bench.kill("n1")
@@ -253,9 +253,7 @@ def placed_on_another_kind():
     return bench, program, run, nodes_of(answer)
 
 
-@pytest.mark.parametrize(
-    "has_saved", [pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError)), True]
-)
+@pytest.mark.parametrize("has_saved", [False, True])
 def test_a_runs_kind_of_processor_is_that_of_its_checkpoint(has_saved):
     bench, program, run, _ = placed_on_another_kind()
     if has_saved:

@@ -175,12 +175,12 @@ class Draining:
         return Remainder(node, f"the program of job {id}, which is starting on another node")
 
     def _room_elsewhere(self, gang: GangRun) -> int:
-        record, kinds = gang.record, self._membership.measurements.processors
-        own = gang.slots_by_machine()
+        record, measurements = gang.record, self._membership.measurements
+        own, kind = gang.slots_by_machine(), measurements.kind_of(gang.nodes)
         return sum(
             max(machine.firm + own[machine], 0) // record.slots_per_worker
             for id, machine in self._machines.items()
-            if not machine.is_draining and record.processor in (None, kinds[id])
+            if not machine.is_draining and kind in (None, measurements.processors[id])
             if record.need.is_met_on(machine.info)
         )
 

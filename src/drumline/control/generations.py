@@ -271,8 +271,8 @@ class Generations:
         record.members = len(machines) if len(machines) != record.workers else None
         record.fewest = ticket.workers if ticket.workers < ticket.ranks else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
-        kinds = {self._membership.measurements.processors[node] for node in gang.nodes}
-        record.processor = kinds.pop() if len(kinds) == 1 else None
+        if not record.saved:  # Else a commit changes it, since the members may refuse these nodes.
+            record.processor = self._membership.measurements.kind_of(gang.nodes)
         generation, gang.members = self._grant(gang, ticket, room)
         step = record.saved.step if record.saved else 0
         where = f"{len(machines)} members on {len(gang.nodes)} nodes"

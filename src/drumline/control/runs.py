@@ -440,6 +440,8 @@ class Runs:
         if not record.may_be_withdrawn:
             record.is_unconfirmed, record.confirmed, record.stands = True, record.saved, False
         record.saved, record.restored = artifact, None
+        if len(gang.members) == record.size:  # A new leader may not have heard from all of them yet.
+            record.processor = self._membership.measurements.kind_of(gang.nodes)
         self._rank(record)
         if artifact.final:  # One write both saves the result and ends the run.
             record.state, record.live = "finished", False

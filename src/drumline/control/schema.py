@@ -164,7 +164,7 @@ class RunRecord(Record):
     opener: str | None = None  # The lease of the worker that drives it, unless the program does.
     parent: str | None = None  # The submitted job whose child process began it.
     may_replace: bool = False  # Its job was started again, and has a finished run of its name.
-    processor: str | None = None  # The kind that it began on, if all of its members had the same.
+    processor: str | None = None  # The one kind that its checkpoint, or else its newest generation, had.
     running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.
     started_at: float | None = None
     ended_at: float | None = None

@@ -73,6 +73,11 @@ class Measurements:
         self._sites.setdefault(site := _site_of(node), _Site()).addresses[node.id] = node.address
         self._landmarks = heapq.nsmallest(LANDMARKS, dict.fromkeys([*self._landmarks, site]), key=_hash)
 
+    def kind_of(self, nodes: Iterable[str]) -> str | None:
+        """Their kind of processor, if all of the live ones have the same."""
+        kinds = {self.processors[node] for node in nodes if node in self.processors}
+        return kinds.pop() if len(kinds) == 1 else None
+
     def remove(self, node: NodeInfo) -> None:
         del self.processors[node.id], self._sites[site := _site_of(node)].addresses[node.id]
         self._hyperthreaded.discard(node.id)
