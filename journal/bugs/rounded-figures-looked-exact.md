@@ -1,11 +1,13 @@
-# Rounded figures looked exact
+# Rounded figures looked exact, and a deleted checkpoint like none
 
-**Found by** an independent check of the dashboard in a real browser (a model).
+**Found by** an independent check of the status and exports (a model).
 
-**How it showed.** 123,655 showed as "123700", 0.99996 as "1", and a deleted checkpoint as "nothing saved".
+**How it showed.** `status`, `runs` and the progress line showed 0.99996 as `1`, and `metrics` did the like at six digits. `status` showed a deleted checkpoint as `-`.
 
-**Cause.** The page rounded without a sign, and did not look at `is_deleted`.
+**Cause.** Only the dashboard had been mended.
 
-**Fix.** Whole numbers are shown whole, rounded ones are marked, and a deleted checkpoint is called so.
+**Fix.** One function writes a reported number: a whole one in full, and a rounded one after a `~`, which every encoding has. The column of checkpoints says "deleted".
 
-**Test.** `test_rounded_figures_and_deleted_checkpoints_say_so`.
+**Cost.** A script that reads numbers from the text must use `--json`.
+
+**Test.** `test_a_rounded_figure_does_not_look_exact` and `test_a_deleted_checkpoint_does_not_look_like_none` in `tests/cli/test_true_status.py`.

@@ -372,7 +372,6 @@ def test_detach_is_refused_unless_it_is_the_programs_own(make_cluster, words, er
     assert run.returncode == 1 and error in run.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node keeps the warning for its next program")
 def test_a_program_that_began_after_slurms_warning_runs_once(make_cluster):
     c = make_cluster(up=False)
     (address,) = ports.choose_addresses(1)

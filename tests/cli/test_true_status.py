@@ -9,10 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from drumline.cli.status import _show_members, _show_steps, last_values
+from drumline.cli.status import _show_gangs, _show_members, _show_steps, last_values
 from drumline.control.archive import Archive
 from drumline.control.effects import TimePassed
 from drumline.control.schema import ProgressRecord
+from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.metric_history import MetricHistory, Series
 from drumline.protocol.status_messages import GangProgress, GetEvents
 from tests.control.harness import Bench
@@ -99,6 +100,24 @@ def test_a_silent_runs_figures_are_not_called_current(capsys, silent_s, when):
     assert capsys.readouterr().out.count(when) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="text has four digits and no mark")
-def test_a_rounded_figure_does_not_look_exact():
-    assert last_values(SimpleNamespace(metrics={"score": 0.99996})) != "score=1"
+@pytest.mark.parametrize(
+    ("value", "text"),
+    [
+        *((0.99996, "~1"), (123_655.5, "~1.237e+05"), (1e-7 / 3, "~3.333e-08")),
+        *((0.25, "0.25"), (123_655.0, "123655"), (-3, "-3"), (1e300, "1e+300")),
+        *((float("nan"), "nan"), (float("-inf"), "-inf")),
+    ],
+)
+def test_a_rounded_figure_does_not_look_exact(value, text):
+    assert last_values(SimpleNamespace(metrics={"score": value})) == f"score={text}"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_deleted_checkpoint_does_not_look_like_none(capsys, is_deleted):
+    program = (bench := Bench()).program()
+    program.admit(run := program.open_run(2))
+    program.commit(run, 1, final=True).result()
+    if is_deleted:
+        bench.send(DeleteCheckpoint(run.id)).result()
+    _show_gangs(bench.status().gangs)
+    assert ("deleted" in capsys.readouterr().out) == is_deleted

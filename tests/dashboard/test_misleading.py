@@ -106,10 +106,15 @@ def test_a_run_whose_program_is_silent_is_marked(served, page, answers):
     expect(page.locator("#gangs .state")).to_have_text("silent")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its end goes by the browser's clock")
-def test_a_running_runs_timeline_goes_by_the_servers_clock(served, page, answers):
-    answers["status"]["gangs"][0] |= {"state": "running", "ended_at": None}
+def test_a_running_runs_timeline_goes_by_the_servers_clock(served, page):
+    status = copy.deepcopy(served[1])
+    status["gangs"][0] |= {"state": "running", "ended_at": None}
+    headers = {"Date": "Sat, 15 Jun 2080 12:00:00 GMT"}
+    page.route("**/api/status", lambda route: route.fulfill(json=status, headers=headers))
     page.add_init_script("Date.now = () => Date.UTC(2100, 5, 15)")
     page.goto(f"{served[0]}#run=r1")
     page.locator("#timeline svg").first.wait_for()
     assert "2100-06" not in page.locator("#timeline").inner_text()
+    expect(page.locator("#timeline")).to_contain_text("2080-06")
+    page.route("**/api/status", lambda route: route.fulfill(status=503))
+    expect(page.locator("#problem")).to_contain_text("out of date since 2080-06")

@@ -12,7 +12,7 @@ from drumline.cli.status import last_values, state_of
 from drumline.errors import Error
 from drumline.protocol.metric_history import for_json
 from drumline.protocol.status_messages import GangStatus, GetMetrics, GetStatus
-from drumline.runtime.display import duration, epoch_of
+from drumline.runtime.display import duration, epoch_of, figure
 
 
 def runs(json: Json = False, dir: Dir = None) -> None:
@@ -52,7 +52,7 @@ def metrics(
     if json:
         print_json([dict(zip(table, map(for_json, row), strict=True)) for row in rows])
     elif rows:
-        print_table(list(table), [(step, *(v and f"{v:.6g}" for v in values)) for step, *values in rows])
+        print_table(list(table), [(step, *(v and figure(v, 6) for v in values)) for step, *values in rows])
     else:
         print(f"Run {found[-1].run} has no reported numbers.")
 

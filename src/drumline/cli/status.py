@@ -20,7 +20,7 @@ from drumline.protocol.status_messages import (
     Status,
     StepTimes,
 )
-from drumline.runtime.display import duration, epoch_of
+from drumline.runtime.display import duration, epoch_of, figure
 
 MAX_ROWS = 32
 RECENT_ENDED = 5
@@ -200,8 +200,14 @@ def holders_of(gang: GangStatus) -> str:
     return ",".join(gang.saved_on) or ("the backup" if gang.is_from_backup else "no live node")
 
 
+def _saved(gang: GangStatus) -> str | None:
+    if gang.saved_step is None:
+        return "deleted" if gang.is_deleted else None
+    return f"{gang.saved_step} on {holders_of(gang)}"
+
+
 def last_values(gang: GangStatus) -> str:
-    return " ".join(f"{name}={value:.4g}" for name, value in gang.metrics.items())
+    return " ".join(f"{name}={figure(value)}" for name, value in gang.metrics.items())
 
 
 def _show_gangs(gangs: Sequence[GangStatus]) -> None:
@@ -216,7 +222,7 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
             gang.step,
             None if gang.rows_per_s is None else f"{gang.rows_per_s:,.0f}",
             None if gang.left_s is None else duration(gang.left_s),
-            None if gang.saved_step is None else f"{gang.saved_step} on {holders_of(gang)}",
+            _saved(gang),
             last_values(gang),
         )
         for gang in gangs

@@ -73,7 +73,6 @@ log = logging.getLogger(__name__)
 
 # Beside a store this large, a warm parent's memory is negligible.
 STAY_WARM_STORE_BYTES = 128 * 10**6
-WARNING_S = 10.0  # A batch system's SIGTERM that has not ended the job by then was only a warning.
 UNNOTED_COPY_S = 10.0
 
 
@@ -210,6 +209,9 @@ class NodeDaemon:
     async def drain(self) -> None:
         await self._membership.drain(self._config.id)
 
+    def note_warning(self) -> None:
+        self._drivers.note_warning()
+
     def registration(self) -> Register:
         self._last_assignment = (-1, -1)
         return Register(
@@ -290,10 +292,6 @@ class NodeDaemon:
         # Whatever stops the node signals its programs too. One that then exits with 0 has not finished.
         if not self._stopping.is_set():
             await self._membership.call(end)
-        elif not self._config.obeys_sigterm:
-            await asyncio.sleep(WARNING_S)
-            self._stopping.clear()
-            await self._membership.call(DriverEnded(end.caller, None))
 
     async def _report_unnoted_copies(self) -> None:
         """A writer that died, or a holder that lost a race, leaves a copy unknown to the controller."""

@@ -59,7 +59,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
     call_on_stop(
         stop,
         config.lifeline_fd,
-        on_sigterm=lambda: stop(may_drain=True) if config.obeys_sigterm else stopping.set(),
+        on_sigterm=lambda: stop(may_drain=True) if config.obeys_sigterm else node.note_warning(),
     )
     tend_log(config.log_file)
     folder = NodeFolder(Path(config.dir).resolve())
@@ -67,7 +67,7 @@ async def _serve(config: NodeConfig, key: bytes, versions: dict[str, str]) -> No
     node = NodeDaemon(config, folder, key, versions, stopping)
     running = asyncio.create_task(node.run())
     running.add_done_callback(lambda _: stop())
-    await (stopping if config.obeys_sigterm else at_once).wait()
+    await stopping.wait()
     threading.Timer(DRAIN_S + SHUTDOWN_S, os._exit, [0]).start()  # Clearing a folder that hangs never ends.
     if not at_once.is_set():
         either = asyncio.create_task(node.drain()), asyncio.create_task(at_once.wait())

@@ -1,6 +1,7 @@
 """A job's progress on stderr: redrawn in place on a terminal, and in sparse plain lines elsewhere."""
 
 import contextvars
+import math
 import sys
 import time
 from collections import deque
@@ -64,6 +65,14 @@ def duration(seconds: float) -> str:
     )
 
 
+def figure(value: float, digits: int = 4) -> str:
+    """A whole number in full, and any other with a `~` if it is rounded."""
+    if abs(value) < 2**53 and value == int(value):
+        return str(int(value))
+    text = f"{value:.{digits}g}"
+    return f"~{text}" if math.isfinite(value) and float(text) != value else text
+
+
 def epoch_of(index: int, epochs: int) -> str:
     """People count from 1. After its last epoch, a run's index is `epochs`."""
     return f"{min(index + 1, epochs)}/{epochs}" if epochs else ""
@@ -89,7 +98,7 @@ def _gang_line(gang: GangProgress, meter: _Meter) -> _Line:
         f"step {gang.step:,}",
         meter.rate(),
         "stalled" if gang.stall else "" if gang.left_s is None else f"{duration(gang.left_s)} left",
-        *(f"{name} {value:.4g}" for name, value in gang.metrics.items()),
+        *(f"{name} {figure(value)}" for name, value in gang.metrics.items()),
         "" if gang.saved_step is None else f"saved step {gang.saved_step:,}",
         f"generation {gang.generation}" if gang.generation else "",
     )

@@ -111,10 +111,11 @@ export function stepsOverRun(spans, width) {
   return stacked("The mean rank over the run", columns, top, ["step 0", count(last)], width, { field: "slowest_s", name: "slowest rank" });
 }
 
-export function timeline(events, isOver, width, elections) {
+// `now` is null for a run that is over.
+export function timeline(events, now, width, elections) {
   if (!events.length) return html("p", { class: "faint" }, "No events for this run.");
   const start = events[0].time;
-  const end = Math.max(events.at(-1).time, isOver ? start : Date.now() / 1000);
+  const end = Math.max(events.at(-1).time, now ?? start);
   const x = scale(start, end, 90, width - 8);
   const turns = events.filter((event) => /^generation |^run (finished|failed|cancelled)/.test(event.kind)); // A move ends no bar.
   const cancelling = turns.at(-1)?.kind === "run cancelled" && turns.at(-2); // Its members were ended for that.

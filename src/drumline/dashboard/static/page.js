@@ -115,7 +115,7 @@ function showRun(runs, job, events) {
       job?.waiting_for ? ` Its job waits for ${job.waiting_for}.` : "") : [],
     gang.move ? html("p", { class: "faint" }, `It ${gang.move}.`) : []);
   const room = byId("timeline").clientWidth;
-  show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang), room,
+  show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang) ? null : serverTime, room,
     events.filter((event) => event.silent_since)));
   show("compared", runs.length > 1 ? runLegend(runs.map((run) => titleOf(run.gang))) : []);
 
@@ -272,7 +272,7 @@ async function refresh() {
     showTasks(job);
     showNodes(status.nodes);
     showEvents(events);
-    updatedAt = Date.now() / 1000;
+    updatedAt = serverTime;
     const wanted = chosen().get("job") ?? chosen().get("run");
     showProblem(wanted && !gang && !job ? `This cluster no longer has ${wanted}, or never had it.` : "", false);
   } catch (error) {

@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 LAST_OUTPUT_WAIT_S = 10.0
 FAILED_START_PAUSE_S = 1.0
 WRITE_AGAIN_S = 1.0
+WARNING_S = 10.0  # A batch system's SIGTERM that has not ended the job by then was only a warning.
 HUNG_DISK_S, LONGEST_UNPACKING_S = 10.0, 120.0
 LOOK_S, BLOCKED_LOOKS = 1.0, 30
 _STARTER = "drumline.runtime.reruns.start"
@@ -91,7 +92,7 @@ def _hold_descendants(links: list[socket.socket]) -> None:
 class _Driver:
     def __init__(self) -> None:
         self.process: Process | None = None
-        self.reported = False
+        self.reported = self.was_warned = False
 
 
 class Drivers:
@@ -142,6 +143,11 @@ class Drivers:
         if (driver := self._assigned.pop(caller, None)) and driver.process:
             driver.process.kill()
 
+    def note_warning(self) -> None:
+        """A batch system's SIGTERM reaches the programs that have begun. Even code 0 may be due to it."""
+        for driver in self._assigned.values():
+            driver.was_warned = driver.process is not None
+
     def _log_of(self, caller: Caller) -> Path:
         return self._folder.logs / Path(f"{caller.job}.{caller.attempt}.log").name
 
@@ -175,6 +181,9 @@ class Drivers:
                 writing = disk.off_loop(self._log_of(order.caller).write_text, f"drumline: {problem}\n")
                 await asyncio.wait_for(writing, FAILED_START_PAUSE_S)
             await asyncio.sleep(FAILED_START_PAUSE_S)
+            code = None
+        if driver.was_warned:
+            await asyncio.sleep(WARNING_S)
             code = None
         with contextlib.suppress(Error):  # A refusal means that the attempt was over already.
             await self._report(DriverEnded(order.caller, code, problem, lacks_libraries=python is None))
