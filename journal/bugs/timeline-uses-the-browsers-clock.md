@@ -1,11 +1,11 @@
-# The timeline goes by the browser's clock
+# The dashboard's timeline went by the browser's clock
 
 **Found by** an independent check of the status and exports (a model).
 
-**How it showed.** With that clock ten minutes ahead, a run of 12 s had an axis of ten minutes.
+**How it showed.** With that clock 10 minutes ahead, a run of 12 s had an axis of over 10 minutes. "Out of date since" was as wrong.
 
-**Cause.** The end of the timeline and "out of date since" use `Date.now`.
+**Cause.** Both called `Date.now()`, while the tables already used the `Date` header of the status.
 
-**Fix.** None: there was no time, and nothing was tried.
+**Fix.** They use that header too.
 
-**Test.** `test_a_running_runs_timeline_goes_by_the_servers_clock`, expected to fail.
+**Test.** `test_a_running_runs_timeline_goes_by_the_servers_clock` in `tests/dashboard/test_misleading.py`.
