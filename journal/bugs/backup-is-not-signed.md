@@ -16,6 +16,6 @@ a forger can remove any mark that says "signed from here on". A cluster that ope
 **Left.** Refusing by default, with a command by which the operator signs what is there, would close it. That adds a step to every upgrade and to
 every recovery without the token, which today need none. It is open until a release may break that.
 
-Nodes' and controllers' disks are not encrypted either, and that was not tried. The token lies in the same folder, so a key made from it would hide nothing from whoever reads the disk.
+[Nodes' and controllers' disks](disks-are-not-encrypted.md) are not encrypted either.
 
 **Test.** `tests/formats/test_backup_layout.py`: `test_a_copy_that_was_described_without_the_token_is_refused`, an expected failure.

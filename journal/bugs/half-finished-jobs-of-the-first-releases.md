@@ -10,4 +10,4 @@
 - A job of 0.3.0 does not say which release began it, and the sides differ by release.
 - The old plan added floats in an order that depended on timing. Making lost rows again cannot repeat it, and another plan would change the run's bits.
 
-**Test.** `test_a_job_of_0_2_0_passes_over_its_finished_write` is an expected failure, on a stand-in for that release's write. The other two have none.
+**Test.** `test_a_job_of_0_2_0_passes_over_its_finished_write` is an expected failure, on a stand-in for that release's write. Those of the other two are in `tests/formats/test_open_old_plans.py`.

@@ -1,6 +1,6 @@
 # `dl.once` runs again on a rebuilt cluster
 
-**Found by** a review (a model). A keyed job that had billed and then failed billed again. It is still open.
+**Found by** a review (a model). A keyed job that had billed and then failed billed again.
 
 **Cause.** The result is only in the job's log, and the backup has no part of an unfinished job.
 
@@ -15,6 +15,6 @@
 A part of a log is a state that the job was never in, and nothing tells a call that bills from one that clears. The results also lay unencrypted in the backup.
 
 Dropping the copied results as soon as the job logs any other call would be sound, but would leave almost no job that gains. Refusing the key on a rebuilt cluster would stop ordinary programs.
-The fix is to copy the whole log, sealed under the token, with the job's nonce and the links from its calls to runs.
+The fix is to copy the whole log, sealed under the token, with the job's nonce and the links from its calls to runs. [That was done later](requeue-repeated-finished-work.md).
 
-**Tests.** `test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new`, and the expected failure `test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster`.
+**Tests.** `test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new`, and `test_once_is_not_repeated_by_an_unfinished_key_on_a_new_cluster`.

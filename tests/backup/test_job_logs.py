@@ -249,6 +249,16 @@ def test_a_job_has_ended_before_another_cluster_goes_on_with_its_key(cluster):
     assert taken.done and notes(begin(other)) == [b"a"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell a takeover from an outage")
+def test_so_has_one_whose_cluster_cannot_reach_the_backup(cluster):
+    begin(cluster, b"a")
+    other, cluster.backup = Cluster(cluster.backup), Backup(is_begun=False)
+    taken = other.submit(key="night")
+    for _ in range(60):
+        assert not taken.done or cluster.status().jobs[0].state != "running"
+        other.work(), other.wait(0.5), cluster.wait(0.5)
+
+
 def test_the_key_of_a_job_that_has_ended_is_taken_at_once(cluster):
     program = begin(cluster, b"a")
     program.call(CancelJob(program.caller.job)), cluster.wait(0.1)

@@ -1,4 +1,4 @@
-"""An open bug: what a job prints lies plain on the controller's disk."""
+"""Open bugs: what a job prints or trains lies plain on the cluster's disks."""
 
 from tests.training.test_rerun_gaps import open_bug
 
@@ -11,3 +11,18 @@ def test_the_controllers_disk_does_not_show_what_a_job_printed(make_cluster):
     assert "MADE-UP SECRET" in cluster.cli("logs", "j1", check=False).output  # So the controller has it.
     cluster.down()
     assert not [path.name for path in cluster.disk("c0").iterdir() if b"MADE-UP SECRET" in path.read_bytes()]
+
+
+@open_bug("checkpoints are stored unencrypted")
+def test_a_nodes_disk_does_not_show_tracked_state(make_cluster):
+    program = """
+import numpy as np, drumline as dl
+def fit(gang):
+    gang.track(weights=(weights := np.zeros(64, np.uint8)))
+    for _ in gang.epochs(1):
+        weights += 77
+dl.train(fit, workers=1, name="model")
+"""
+    (cluster := make_cluster(nodes=2)).run(cluster.write(program)), cluster.down()
+    files = [path for path in cluster.disk("n0").rglob("*") if path.is_file()]
+    assert not [path.name for path in files if bytes([77]) * 64 in path.read_bytes()]
