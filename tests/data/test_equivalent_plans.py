@@ -101,3 +101,18 @@ def test_a_function_that_several_datasets_use_changes_the_rows_of_none(seed):
     together = dl.concat(rows.select("id", part=at) for at, rows in enumerate(made)).collect()
     for at in (3, 5, 6):
         same(together.filter(part=at).select("id"), made[at].collect().select("id"))
+
+
+@pytest.mark.xfail(strict=True, reason="TODO")
+@pytest.mark.parametrize("zeros", [[0.0, -0.0], [-0.0, 0.0]], ids=str)
+@pytest.mark.parametrize(
+    "merge",
+    [lambda rows: rows.group_by("k").agg(c("v").sum()), lambda rows: rows.unique("k", keep="first")],
+    ids=["group_by", "unique"],
+)
+def test_a_filter_keeps_or_drops_the_group_of_both_zeros_whole(merge, zeros):
+    merged = merge(dl.from_polars(pl.DataFrame({"k": [*zeros, 1.0], "v": [1, 2, 4]})))
+    for test in 1 / c("k") > 0, 1 / c("k") < 0:
+        assert_frame_equal(
+            merged.filter(test).collect(), merged.collect().filter(test), check_row_order=False
+        )

@@ -2,6 +2,8 @@
 
 import contextlib
 import fcntl
+import multiprocessing
+import signal
 import subprocess
 import tempfile
 
@@ -53,6 +55,45 @@ def test_another_jobs_submitted_program_counts(shared_cluster, tmp_path):
             dl.read_csv(path).count()
     finally:
         path.unlink(), job.wait()
+
+
+POOL = """
+    from concurrent.futures import ProcessPoolExecutor
+    import drumline as dl
+
+    def leave_open(path):
+        global kept
+        print("n", 1, sep=chr(10), file=(kept := open(path, "w")), flush=True)
+
+    pool = ProcessPoolExecutor(1)
+    with open("{0}/closed.csv", "w") as file:
+        print("n", *pool.map(abs, range(5)), sep=chr(10), file=file)
+    print("closed:", dl.read_csv(file.name).count())
+    pool.submit(leave_open, "{0}/open.csv").result()
+    try:
+        dl.read_csv("{0}/open.csv").count()
+    except dl.InputError as error:
+        print(error)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="TODO")
+def test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened(shared_cluster, tmp_path):
+    output = shared_cluster.cli("submit", shared_cluster.write(POOL.format(tmp_path))).stdout
+    assert "closed: 5" in output and "open.csv may be half written" in output
+
+
+@pytest.mark.xfail(
+    strict=True, raises=dl.InputError, reason="only a submitted program notes what forks inherit"
+)
+def test_so_does_any_programs_fork(tmp_path):
+    with open(tmp_path / "a.csv", "w") as file:
+        print("n\n1", file=file, flush=True)
+        (fork := multiprocessing.get_context("fork").Process(target=signal.pause)).start()
+    try:
+        assert dl.read_csv(file.name).count() == 1
+    finally:
+        fork.kill(), fork.join()
 
 
 def test_another_reader_does_not_matter(tmp_path):

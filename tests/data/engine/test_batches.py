@@ -251,3 +251,23 @@ def test_a_function_may_fill_a_large_array_again(connected):
 def test_a_functions_column_may_be_named_like_a_pattern(connected):
     rows = dl.range(1).map_batches(lambda _: pl.DataFrame({"^a$": [1]}))
     assert rows.collect().to_dicts() == [{"^a$": 1}]
+
+
+@pytest.mark.xfail(strict=True, reason="TODO")
+@pytest.mark.parametrize(
+    "values",
+    [
+        pl.Series(["a", "b"]),
+        pl.Series(["a", "b"], dtype=pl.Categorical),
+        pl.Series([0.5, None]),
+        pl.Series([[1], []]),
+        pl.Series([{"a": 1}, {"a": 2}]),
+        pl.Series([["a"], ["b"]], dtype=pl.Array(pl.String, 1)),
+    ],
+    ids=lambda values: str(values.dtype),
+)
+def test_so_may_a_column_of_any_type_that_is_stored_or_shuffled(connected, values):
+    frame = pl.DataFrame({"^a$": values, "a": [1, 2]})
+    made, given = dl.range(1).map_batches(lambda _: frame), dl.from_polars(frame)
+    for rows in made, given, given.repartition(2, by="a"):
+        assert sorted(rows.collect().to_dicts(), key=lambda row: row["a"]) == frame.to_dicts()
