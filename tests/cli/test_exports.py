@@ -117,7 +117,6 @@ def test_npz_refuses_a_nested_time_zone():
     test_npz_refuses_what_an_array_would_change(times("Asia/Tokyo"))
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 def test_npz_refuses_a_dictionarys_time_zone():
     def times(zone):
         return pa.array([0], pa.timestamp("us", zone)).dictionary_encode()

@@ -38,7 +38,8 @@ def _exact_array(value: Any) -> Any:
     ):
         raise ValueError("its labels would be lost")
     dtype = getattr(value, "dtype", getattr(value, "type", None))
-    if "time_zone='" in str(dtype) or getattr(dtype, "tz", None):  # Polars names it at any depth.
+    # Polars and PyArrow name it at any depth.
+    if re.search(r"time_zone='|timestamp\[\w+, tz=", str(dtype)) or getattr(dtype, "tz", None):
         raise ValueError("its time zone would be lost")
     if type(value).__module__.startswith("polars.") and re.search("Struct|Int128", str(dtype)):
         raise ValueError(f"no array has its type, {dtype}")
