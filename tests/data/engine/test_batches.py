@@ -253,7 +253,6 @@ def test_a_functions_column_may_be_named_like_a_pattern(connected):
     assert rows.collect().to_dicts() == [{"^a$": 1}]
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 @pytest.mark.parametrize(
     "values",
     [

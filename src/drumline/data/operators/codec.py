@@ -160,7 +160,7 @@ def digest(portable: Iterable[pl.DataFrame]) -> str:
     for frame in portable:
         state.update(frame.height.to_bytes(8, "little"))
         for column in frame if frame.height else ():
-            state.update(_values_or_hashes(column).data)
+            state.update(_values_or_hashes(column.alias("")).data)  # Its name could pass for a pattern.
     return state.hexdigest()
 
 

@@ -60,7 +60,10 @@ def _scatter(
     if count > 1:
         order, columns = _in_bucket_order(targets, heights), frame.get_columns()
         del frame
-        frame = pl.DataFrame([column.rechunk().gather(order) for column in handed_over(columns)])
+        # Without its name, which `gather` could take for a pattern.
+        frame = pl.DataFrame(
+            [e.rechunk().alias("").gather(order).alias(e.name) for e in handed_over(columns)]
+        )
     batch, start, buckets = coder.batch(frame), 0, {}
     fewest_uncopied = UNCOPIED_BYTES * frame.height * frame.width // codec.size_of(frame)
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
