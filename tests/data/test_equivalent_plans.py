@@ -103,7 +103,6 @@ def test_a_function_that_several_datasets_use_changes_the_rows_of_none(seed):
         same(together.filter(part=at).select("id"), made[at].collect().select("id"))
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 @pytest.mark.parametrize("zeros", [[0.0, -0.0], [-0.0, 0.0]], ids=str)
 @pytest.mark.parametrize(
     "merge",

@@ -159,6 +159,11 @@ class Version(IntEnum):
         return self >= Version.V0_7
 
     @property
+    def filters_float_keys_late(self) -> bool:
+        """Whether a filter on float keys stays after the step that makes one key of 0.0 and -0.0."""
+        return self >= Version.V0_7
+
+    @property
     def fills_as_polars(self) -> bool:
         """Whether a new query's `fill_null` leaves Float16 and UInt128 columns."""
         return self >= Version.V0_7

@@ -211,6 +211,8 @@ def _push_filters(plan: Plan, version: Version) -> Plan:
             return replace(
                 node, predicate=predicate if node.predicate is None else node.predicate & predicate
             )
+        if version.filters_float_keys_late and _merges_floats(node, names):
+            return nodes.Filter((node,), predicate)
         if not (sides := _sides_that_decide(node, names)):
             if splits_filters and isinstance(node, nodes.Join):
                 for weaker in _implied_for_sides(predicate, node):
@@ -245,6 +247,12 @@ def _push_filters(plan: Plan, version: Version) -> Plan:
         return node
 
     return rebuild(plan, change)
+
+
+def _merges_floats(node: Plan, names: frozenset[str]) -> bool:
+    """0.0 and -0.0 are one key, which arithmetic tells apart. None moves on nested or unknown types."""
+    schema = node.inputs[0].schema if isinstance(node, nodes.Aggregate | nodes.Unique) else None
+    return schema is not None and any(schema[name].is_float() for name in names & schema.keys())
 
 
 def _implied_for_sides(predicate: pl.Expr, join: nodes.Join) -> list[pl.Expr]:
