@@ -77,7 +77,6 @@ POOL = """
 """
 
 
-@pytest.mark.xfail(strict=True, reason="TODO")
 def test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened(shared_cluster, tmp_path):
     output = shared_cluster.cli("submit", shared_cluster.write(POOL.format(tmp_path))).stdout
     assert "closed: 5" in output and "open.csv may be half written" in output

@@ -8,13 +8,12 @@ import fcntl
 import io
 import os
 import signal
-import stat
-from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 
 from drumline.errors import InputError
 from drumline.runtime.context import current_worker, in_worker
+from drumline.runtime.open_files import is_own, written_by
 from drumline.runtime.session_calls import call_in_session
 
 
@@ -24,7 +23,7 @@ class OpenWriters:
     def check(self, path: str) -> None:
         if not _may_have_writer(path) or not (writer := self._by_path.get(os.path.realpath(path))):
             return
-        if call_in_session(None, _is_written_here, path) if in_worker() else _is_written_here(path):
+        if call_in_session(None, is_own, path) if in_worker() else is_own(path):
             return  # The other may be the program's child, which has inherited the file.
         place = f" on node {current_worker().node.id}" if in_worker() else ""
         raise InputError(
@@ -39,7 +38,7 @@ class OpenWriters:
             with contextlib.suppress(OSError):  # It has ended, or is another user's.
                 name = Path(f"/proc/{pid}/comm").read_text(errors="replace").strip()
                 if name == "dl-program" or not name.startswith("dl-"):  # See `linux.name_process`.
-                    writers |= dict.fromkeys(_written_by(pid), f"{name} (process {pid})")
+                    writers |= dict.fromkeys(written_by(pid), f"{name} (process {pid})")
         return writers
 
 
@@ -53,15 +52,3 @@ def _may_have_writer(path: str) -> bool:
     except OSError as error:
         return isinstance(error, BlockingIOError)
     return False
-
-
-def _is_written_here(path: str) -> bool:
-    return os.path.realpath(path) in _written_by("self")
-
-
-def _written_by(pid: str) -> Iterator[str]:
-    for number in os.listdir(folder := f"/proc/{pid}/fd"):
-        with contextlib.suppress(OSError):  # No link is followed, since it may lead to a disk that hangs.
-            target = os.readlink(link := f"{folder}/{number}")
-            if target.startswith("/") and os.lstat(link).st_mode & stat.S_IWUSR:
-                yield target

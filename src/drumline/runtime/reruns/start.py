@@ -10,6 +10,7 @@ from types import ModuleType
 from drumline.errors import ResumeError
 from drumline.linux import name_process
 from drumline.runtime.context import become_program, is_submitted
+from drumline.runtime.open_files import watch_forks
 from drumline.runtime.reruns.draws import record_draws
 from drumline.runtime.reruns.early_opens import watch_replaced_tables
 from drumline.runtime.reruns.generators import seed_all
@@ -39,6 +40,7 @@ if __name__ == "__main__":
     del sys.argv[0]
     name_process("program")
     become_program()
+    watch_forks()
     digest_included_files(Path(sys.argv[0]))
     watch_written_folders()
     watch_replaced_tables()
