@@ -348,6 +348,32 @@ def test_a_long_list_of_pairs_that_set_up_drew_is_refused():
         holding_drawn_rows(lambda rows: list(map(tuple, rows.tolist())), 100_000, "pairs")
 
 
+def holding_temporary_paths(folder, name, is_shuffled):
+    def fit(gang):
+        own, labels = tempfile.mkdtemp(prefix="images", dir=folder), []
+        samples = [(f"{own}/{number}.png", number) for number in range(50_000)]
+        if is_shuffled:
+            np.random.default_rng().shuffle(samples)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, name, 4)
+                labels.append(samples[gang.step][1])
+        return labels
+
+    return train(fit, name, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError)
+def test_a_long_list_of_pairs_may_name_a_temporary_folder(tmp_path):
+    result = holding_temporary_paths(tmp_path, "paths", is_shuffled=False)
+    assert result.values == [list(range(result.steps))]
+
+
+def test_it_is_refused_if_more_than_that_folder_differs(tmp_path):
+    with pytest.raises(dl.ResumeError, match=r"another fit\.samples"):
+        holding_temporary_paths(tmp_path, "shuffled paths", is_shuffled=True)
+
+
 @pytest.mark.parametrize("form", ["clone", "to_arrow"])
 def test_a_large_frame_may_be_split_anew_at_every_start(form):
     def make(drawn):

@@ -82,6 +82,23 @@ def test_a_bare_mapping_may_take_results_and_be_closed(path):
     assert path.read_bytes().endswith(bytes([0] + [7] * result.steps))
 
 
+@pytest.mark.parametrize("way", ["write", "seek"])
+def test_a_bare_mapping_that_is_written_like_a_file_loses_no_record(path, way):
+    def fit(gang):
+        with open(path, "r+b") as file:
+            cells = mmap.mmap(file.fileno(), 0)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, f"bare {way}", 4, at=6)
+                if way == "seek":
+                    cells.seek(1, os.SEEK_CUR)
+                cells.write(bytes([gang.step]))
+
+    with pytest.raises(dl.ResumeError, match=r"the loop reads fit\.cells.* mapped"):
+        train(fit, f"bare {way}")
+    assert path.read_bytes()[slice(1, 12, 2) if way == "seek" else slice(6)] == bytes(range(6))
+
+
 @pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="a call that gets it may read it")
 def test_a_bare_mapping_may_be_packed_into(path):
     def fit(gang):
