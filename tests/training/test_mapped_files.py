@@ -99,6 +99,25 @@ def test_a_bare_mapping_that_is_written_like_a_file_loses_no_record(path, way):
     assert path.read_bytes()[slice(1, 12, 2) if way == "seek" else slice(6)] == bytes(range(6))
 
 
+@pytest.mark.parametrize("access", [mmap.ACCESS_WRITE, mmap.ACCESS_READ], ids=["written", "read"])
+def test_a_bare_mapping_gets_its_position_back(path, access):
+    def fit(gang):
+        with open(path, "r+b") as file:
+            cells, seen = mmap.mmap(file.fileno(), 0, access=access), b""
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, f"position {access}", 4)
+                if access == mmap.ACCESS_WRITE:
+                    cells.write(bytes([gang.step]))
+                else:
+                    seen += cells.read(1)
+        return seen or cells[: cells.tell()]
+
+    path.write_bytes(bytes(range(64) if access == mmap.ACCESS_READ else 64))
+    assert (result := train(fit, f"position {access}")).generations == 2
+    assert result.values == [bytes(range(result.steps))]
+
+
 @pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="a call that gets it may read it")
 def test_a_bare_mapping_may_be_packed_into(path):
     def fit(gang):

@@ -4,6 +4,7 @@ import contextlib
 import csv
 import inspect
 import io
+import mmap
 import operator
 import sys
 import warnings
@@ -66,6 +67,10 @@ class SeenObject:
     copy: Any = None  # Of a small array, a Polars table, a buffer or a cache's entries.
     layout: Layout | None = None  # Of a set.
     is_unordered: bool = False  # Whether it is a set whose members have other places in another process.
+
+    @property
+    def may_have_position(self) -> bool:
+        return self.kind == "fixed" or issubclass(self.cls, mmap.mmap)
 
 
 class Baseline:

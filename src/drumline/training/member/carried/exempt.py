@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import io
+import mmap
 import sys
 from typing import Any
 
@@ -61,7 +62,9 @@ def runs_elsewhere(obj: object) -> bool:
 
 
 def read_position(file: Any) -> int | None:
-    """Where the next read begins, in an open file that is only read. Such a file is an iterator too."""
+    """The position of a mapping, or of an open file that is only read. Such a file is an iterator too."""
+    if issubclass(type(file), mmap.mmap):
+        return None if file.closed else int(file.tell())
     if not issubclass(type(file), io.IOBase) or file is sys.stdin:
         return None
     try:

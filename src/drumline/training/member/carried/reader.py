@@ -206,7 +206,7 @@ class ChangeReader(StoredUnpickler):
         elif node.kind == "generator" and change:
             saved = pickle.loads(change[-1])  # Up to 0.3.0, it is the generator itself.
             random_states.set_state(node.obj, random_states.state_of(saved) if change[0] else saved)
-        elif node.kind == "fixed" and read_position(node.obj) is not None:
+        elif node.may_have_position and read_position(node.obj) is not None:
             if (position := change[0] if change else node.digest) not in (None, UNKNOWN):
                 node.obj.seek(position)
         elif node.cls in buffers.CLASSES and (state := buffers.state_of(node.obj)) is not None:

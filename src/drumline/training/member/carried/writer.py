@@ -8,6 +8,7 @@ import gc
 import inspect
 import io
 import itertools
+import mmap
 import operator
 import pickle
 import warnings
@@ -312,7 +313,7 @@ class ChangeWriter(ModulePickler):
             return not self._baseline.is_view(obj) and pickle_digest(obj) != node.digest
         if is_constant(obj) or buffers.file_of(obj):
             return False
-        progress = progress_of(obj)
+        progress = None if issubclass(node.cls, mmap.mmap) else progress_of(obj)  # Its bytes may differ too.
         if progress == inspect.GEN_CLOSED:
             return progress != node.digest
         # A generator that is under way may come back to where it was, with other things behind it.
@@ -345,7 +346,7 @@ class ChangeWriter(ModulePickler):
             return instances.state_of(obj), names
         if node.kind == "generator":
             return None, self._table.public_pickle(random_states.state_of(obj))
-        if node.kind == "fixed" and node.digest is not None:
+        if node.may_have_position and node.digest is not None:
             if (position := read_position(obj)) == UNKNOWN:
                 self._obstruct(node.path[0], "a text file that is read with `next` or `for`, whose position")
             return None if position == node.digest else (position,)
