@@ -348,9 +348,9 @@ def test_a_long_list_of_pairs_that_set_up_drew_is_refused():
         holding_drawn_rows(lambda rows: list(map(tuple, rows.tolist())), 100_000, "pairs")
 
 
-def holding_temporary_paths(folder, name, is_shuffled):
+def holding_temporary_paths(folder, name, is_shuffled=False, make=tempfile.mkdtemp):
     def fit(gang):
-        own, labels = tempfile.mkdtemp(prefix="images", dir=folder), []
+        own, labels = make(prefix="images", dir=folder), []
         samples = [(f"{own}/{number}.png", number) for number in range(50_000)]
         if is_shuffled:
             np.random.default_rng().shuffle(samples)
@@ -363,15 +363,19 @@ def holding_temporary_paths(folder, name, is_shuffled):
     return train(fit, name, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError)
 def test_a_long_list_of_pairs_may_name_a_temporary_folder(tmp_path):
-    result = holding_temporary_paths(tmp_path, "paths", is_shuffled=False)
+    result = holding_temporary_paths(tmp_path, "paths")
     assert result.values == [list(range(result.steps))]
 
 
 def test_it_is_refused_if_more_than_that_folder_differs(tmp_path):
     with pytest.raises(dl.ResumeError, match=r"another fit\.samples"):
         holding_temporary_paths(tmp_path, "shuffled paths", is_shuffled=True)
+
+
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="that name looks like drawn data")
+def test_a_list_with_a_folder_of_its_own_naming_stays_new(tmp_path):
+    holding_temporary_paths(tmp_path, "own paths", make=lambda prefix, dir: f"{dir}/{os.urandom(8).hex()}")
 
 
 @pytest.mark.parametrize("form", ["clone", "to_arrow"])

@@ -26,6 +26,7 @@ from drumline.training.member.set_up import (
     own_values,
     record,
     sealed_record,
+    temporary_folders,
 )
 from drumline.training.member.set_up.edits import Limits, Terms
 from drumline.training.member.set_up.first_values import FirstValues, value_of
@@ -67,6 +68,7 @@ class SetUpCheck:
         looks = self._spec.earlier_look
         self._earlier_look = looks[group.rank] if len(looks) == group.size else None
         self._began = own_values.clocks()
+        temporary_folders.watch()
         self._now = Record([])
         self._look: dict[str, str] = {}  # Of all that differs.
         self._lost: list[Pair] = []  # Not put back, so the checkpoint must overwrite them.
@@ -499,7 +501,8 @@ def _has_other_data(pair: Pair, first: Record, now: Record) -> bool:
     if node.kind == "array":
         return not (arrays.is_dense(obj) and _UNWRITTEN in arrays.bytes_of(obj))
     if isinstance(node.kept, str):
-        return bool(node.kept != first.nodes[pair.first].kept)
+        then = first.nodes[pair.first].kept  # 0.6.0 has none for a list.
+        return bool(node.kept != then and (then or isinstance(obj, dict)))
     return node.kind == "value" or record.is_only_data(obj)
 
 

@@ -25,7 +25,7 @@ from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
-from drumline.training.member.set_up import late_imports
+from drumline.training.member.set_up import late_imports, temporary_folders
 
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
@@ -45,7 +45,7 @@ class Node(NamedTuple):
     edges: dict[Hashable, int]
     held: int  # How many of the first edges are its contents.
     # A plain value in a list, or a pickle. For a large array, its type and shape. For a large dict, a digest
-    # that ignores its order.
+    # that ignores its order, and for a long list of tuples, one that ignores temporary folders' names.
     kept: Any
 
 
@@ -226,6 +226,8 @@ class _Recorder:
                 kept = self._pickled(obj)
                 if not kept and isinstance(obj, dict):
                     kept = hex(sum(map(xxh3_64_intdigest, map(str.encode, map(ascii, obj.items())))))
+            if kind == "whole" and not kept:
+                kept = _without_temporary_folders(obj)
             if kind == "whole" and (attributes := instances.attributes_of(obj)):
                 rest = dict(edges)
                 edges.clear()
@@ -306,6 +308,16 @@ def is_only_data(obj: Any) -> bool:
     if is_flat(obj) and type(obj) in (list, tuple) and not are_plain(obj):
         return all(type(row) in (list, tuple) and are_plain(row) for row in obj)
     return is_plain_container(obj)
+
+
+def _without_temporary_folders(rows: Any) -> str | None:
+    """The digest of a long list of plain tuples, if the first names such a folder."""
+    if not (type(rows) in (list, tuple) and rows and type(rows[0]) in (list, tuple) and are_plain(rows[0])):
+        return None
+    texts = " ".join(each for each in rows[0] if type(each) is str)
+    if not ((names := temporary_folders.names_in(texts)) and is_only_data(rows)):
+        return None
+    return _digest(re.sub("|".join(map(re.escape, names)), "", repr(rows)))
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:
