@@ -6,8 +6,12 @@
 
 **Cause.** Holders with the tracked name outrank others, and Lightning's own functions call the module `model`.
 
-**Open: a fix was undone.** Commit 18b2f6da left out Lightning's variables if one of the caller's held the module. An independent check (a model) found that this broke programs that 0.6.0 runs. A loop below `fit` that reused the variable to score a baseline silently saved the untrained baseline. A quantized copy was saved with other keys, and rebinding a second variable of the module was refused. The fix also missed a module that is held in an attribute, or passed through a helper whose parameter is `model`.
+**A fix that was undone.** Commit 18b2f6da left out Lightning's variables if one of the caller's held the module. An independent check (a model) found that this broke programs that 0.6.0 runs. A loop below `fit` that reused the variable to score a baseline silently saved the untrained baseline. A quantized copy was saved with other keys, and rebinding a second variable of the module was refused. The fix also missed a module that is held in an attribute, or passed through a helper whose parameter is `model`.
 
-A reloaded best model and a baseline are both another module of the same class in the same variable, so nothing tells them apart. Saving an untrained model is worse than saving the last one.
+**Fix.** A reloaded best model and a baseline are both another module of the same class in the same variable, so only the user knows which to save. The run is refused as its function returns if no variable or attribute of a calling function holds the fitted module any longer, and one of those that did holds a module of that class and shape with other weights. `gang.track(model=...)` then says which to save. A variable called `model` is followed, as before.
 
-**Test.** `test_lightnings_model_follows_its_holder_of_any_name` is expected to fail, for a variable, an attribute and a helper. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what the fix broke.
+**Cost.** A program of 0.6.0 that reuses the variable so needs that line. The refusal comes after training, since nothing shows it earlier, and a resume goes on from the last checkpoint.
+
+**What is left.** While a second variable or attribute still holds the fitted module, that one is saved. The function has then kept both, as if it had loaded the best one into a new variable.
+
+**Test.** `test_another_module_in_the_fitted_ones_place_is_refused` and the two below it. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what must go on working.

@@ -214,19 +214,24 @@ dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
 
 
-@pytest.mark.parametrize("case", ["baseline", "alias", "export"])
+@pytest.mark.parametrize("case", ["baseline", "alias", "copy", "export", "halved"])
 def test_code_below_lightnings_fit_leaves_the_trained_model_saved(case):
     def baseline(gang):
-        trainer(gang, 2).fit(net := line())
-        slopes = []
-        for net in [net, line()]:  # noqa: B020
-            slopes += [net.slope.item()]
-        return slopes[0]
+        (fitter := trainer(gang, 2)).fit(net := line())
+        for each in [net, line()]:
+            fitter.test(each, verbose=False)
+        return net.slope.item()
 
     def alias(gang):
         _served = net = line()
         trainer(gang, 2).fit(net)
         _served = line()
+        return net.slope.item()
+
+    def copy(gang):
+        trainer(gang, 2).fit(net := line())
+        weights, net = net.state_dict(), type(net)()
+        net.load_state_dict(weights)
         return net.slope.item()
 
     def export(gang):
@@ -237,32 +242,71 @@ def test_code_below_lightnings_fit_leaves_the_trained_model_saved(case):
         model = model.to_torchscript()
         return model.slope.item()
 
-    result = train({"baseline": baseline, "alias": alias, "export": export}[case], name=f"below-{case}")
+    def halved(gang):
+        trainer(gang, 2).fit(net := line())
+        slope, net = net.slope.item(), type(net)().half()
+        return slope
+
+    result = train(locals()[case], name=f"below-{case}")
     assert dl.load_checkpoint(f"below-{case}").state["model"]["slope"] == result.values[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a holder called model is followed")
-@pytest.mark.parametrize("case", ["variable", "attribute", "helper"])
-def test_lightnings_model_follows_its_holder_of_any_name(case):
-    def best():
-        (module := line()).slope.data.fill_(7)
-        return module
+def best_like(module):
+    (best := type(module)()).slope.data.fill_(7)
+    return best
 
+
+@pytest.mark.parametrize("case", ["variable", "attribute", "helper", "compiled", "loop"])
+def test_another_module_in_the_fitted_ones_place_is_refused(case):
     def variable(gang):
-        trainer(gang, 2).fit(_net := line())
-        _net = best()
+        trainer(gang, 2).fit(net := line())
+        net = best_like(net)
 
     def attribute(gang):
         holder = SimpleNamespace(net=line())
         trainer(gang, 2).fit(holder.net)
-        holder.net = best()
+        holder.net = best_like(holder.net)
 
     def helper(gang):
         def run(model):
             trainer(gang, 2).fit(model)
 
-        run(_net := line())
-        _net = best()
+        run(net := line())
+        net = best_like(net)
 
-    train({"variable": variable, "attribute": attribute, "helper": helper}[case], name=f"held-{case}")
-    assert dl.load_checkpoint(f"held-{case}").state["model"]["slope"] == 7
+    def compiled(gang):
+        import torch
+
+        trainer(gang, 2).fit(net := torch.compile(line(), backend="eager"))
+        net = best_like(net._orig_mod)
+
+    def loop(gang):
+        trainer(gang, 2).fit(net := line())
+        for net in [net, type(net)()]:  # noqa: B020
+            net.eval()
+
+    with pytest.raises(dl.GangFailedError, match=r"'net' held the module .* gang\.track\(model=\.\.\.\)"):
+        train(locals()[case])
+
+
+@pytest.mark.parametrize("kept", ["best", "last"])
+def test_the_function_may_then_say_which_to_save(kept):
+    def fit(gang):
+        net = line(at_step=lambda _: crash_once_saved(gang, f"chosen-{kept}", 2) or 0)
+        (fitter := trainer(gang, 2)).fit(net)
+        net = best_like(net)
+        gang.track(model=(chosen := net if kept == "best" else fitter.lightning_module))
+        return chosen.slope.item()
+
+    result = train(fit, name=f"chosen-{kept}", checkpoint_every=2)
+    assert (result.generations, result.values[0] == 7) == (2, kept == "best")
+    assert dl.load_checkpoint(f"chosen-{kept}").state["model"]["slope"] == result.values[0]
+
+
+def test_a_reloaded_module_in_a_variable_called_model_is_saved():
+    def fit(gang):
+        trainer(gang, 2).fit(model := line())
+        model = best_like(model)
+
+    train(fit, name="called-model")
+    assert dl.load_checkpoint("called-model").state["model"]["slope"] == 7

@@ -61,6 +61,7 @@ class FitLoop(_FitLoop):
         self.on_run_start()
         gang, steps = self._gang, self._gang._steps
         gang.track(model=self.trainer.lightning_module)
+        gang._tracker.note_callers("model")
         self._settings = settings = Settings(self.trainer)
         # Checkpoints name an object by the first of these variables that holds it.
         by_role, carried = self._by_role(), self._carried()

@@ -27,6 +27,7 @@ class Holders:
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
+        self._of_callers: list[list[tuple[Reader, Any]]] = []  # By function.
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
         self._is_in_variables = all(read.func is read_variables for read, _ in found)
@@ -37,6 +38,42 @@ class Holders:
         """Call where a loop begins, with the variables of the functions around it."""
         held = {id(read().get(key)) for read, key in self._places} - {id(None)}
         self._passed_as = [name for name, each in variables.items() if id(each) in held]
+
+    def note_callers(self, top: FrameType | None) -> None:
+        """Call if a trainer tracks it for the user, whose own variables need not have that name."""
+        for frame in (call.frame for call in calls_below(top)):
+            if is_users(frame.f_globals.get("__name__")):
+                readers = _readers_of([frame])
+                inner = (each for read in list(readers) for each in read().values() if _is_searched(each))
+                readers += [partial(contents, each, kind_of(each)) for each in list(inner)]
+                entries = ((read, key, each) for read in readers for key, each in read().items())
+                self._of_callers.append([(read, key) for read, key, each in entries if self._is_first(each)])
+
+    def check_callers(self) -> None:
+        """Call once the function has returned. A reloaded best model looks just like a scored baseline."""
+        for places in self._of_callers:
+            held = [(key, read().get(key)) for read, key in places]
+            if any(self._is_first(each) for _, each in held):
+                continue
+            if keys := [key for key, each in held if self._is_rival(_bare(each))]:
+                raise GangFailedError(
+                    f"{keys[0]!r} held the module that was fitted, and now holds one with other weights, so "
+                    f"it is not clear which to save. Call gang.track({self._name}=...) with the one to save "
+                    "at the function's end, or give the other a variable of its own"
+                )
+
+    def _is_first(self, value: Any) -> bool:
+        return _bare(value) is self.first
+
+    def _is_rival(self, value: Any) -> bool:
+        """An export with other keys, shapes or types could not be loaded in its place."""
+        if type(value) is not type(self.first):
+            return False
+        own, first = (
+            [(path, array.dtype, array.shape) for path, array in numbers_in(each)]
+            for each in (value, self.first)
+        )
+        return own == first and _summary(value) != _summary(self.first)
 
     def in_helper(self, obj: Any, live: Mapping[str, Any]) -> Any:
         """What a helper has made of `obj`, if that is never read again, as in `w = train_epoch(w)`."""
@@ -125,6 +162,12 @@ class Holders:
         )
 
 
+def _bare(value: Any) -> Any:
+    """Without the wrapper of `torch.compile`."""
+    is_wrapper = type(value).__name__ == "OptimizedModule" and is_torch(value, "nn.Module")
+    return value._orig_mod if is_wrapper else value
+
+
 def _summary(obj: Any) -> object:
     """Of a `state_dict`, only the arrays: a scheduler goes on setting the rate of a replaced optimiser."""
     if has_state_dict(obj):
@@ -134,9 +177,7 @@ def _summary(obj: Any) -> object:
 
 def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Reader, Any]]:
     """The variables and what they hold directly. Further in, a namesake or else the nearest places."""
-    readers: list[Reader] = [partial(read_variables, frame) for frame in frames]
-    own = (frame for frame in frames if is_users(frame.f_globals.get("__name__")))
-    readers += [partial(contents, Globals(frame.f_globals, frame.f_code), "attributes") for frame in own]
+    readers = _readers_of(frames)
     found: list[tuple[Reader, Any]] = []
     seen = {id(obj)}
     for depth in range(MOST_DEPTH + 1):
@@ -149,6 +190,12 @@ def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Re
         seen.update(inner)
         readers = [partial(contents, each, kind_of(each)) for each in inner.values() if _is_searched(each)]
     return found
+
+
+def _readers_of(frames: list[FrameType]) -> list[Reader]:
+    own = (frame for frame in frames if is_users(frame.f_globals.get("__name__")))
+    of_globals = [partial(contents, Globals(frame.f_globals, frame.f_code), "attributes") for frame in own]
+    return [*(partial(read_variables, frame) for frame in frames), *of_globals]
 
 
 def _is_called(key: object, name: str) -> bool:
