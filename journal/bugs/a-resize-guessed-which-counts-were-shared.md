@@ -12,6 +12,6 @@ At first every tracked array counted as the model. An independent check (a model
 
 **Cost.** Most resumes with other workers are refused once for their names, and once more for `"schedule"`, even if the loop only logs the step. About 25 of our tests had to name more.
 
-**Still open.** A second check (a model) tracked one worker's sum of fractions, which each new rank then got. By value it is a weight, and naming those would refuse every run. It has an expected failure, as has the refusal of a shared count.
+**Still open.** The refusal of a shared count has an expected failure. A tracked sum of fractions has [its own entry](a-resize-doubled-a-tracked-sum.md).
 
 **Test.** `tests/training/test_resized_counts.py`.

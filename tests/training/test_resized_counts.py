@@ -84,19 +84,46 @@ def test_a_count_of_all_ranks_rows_needs_no_naming():
     assert resized("unnamed", add, 2, 3, 9).values[0][0] == 3 * 126
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the model's weights")
-def test_one_workers_tracked_sum_of_fractions_is_not_doubled():
+def adding_up(name, add, before, after, changed=(), **options):
     def fit(gang, epochs):
-        gang.track(total=(total := np.zeros(1)))
+        gang.track(sums=(sums := {"total": np.zeros(1)}))
         for epoch in gang.epochs(epochs):
             for batch in epoch.batches(10):
-                total += batch["id"].sum() / 4
-        return gang.all_reduce(total.copy()).item()
+                sums["total"] = sums["total"] + add(gang, batch["id"])
+        return sums["total"].item()
 
-    train = partial(dl.train, data=dl.range(100), name="fractions")
-    train(partial(fit, epochs=1), workers=1)
+    train = partial(dl.train, data=dl.range(100), name=name, **options)
+    train(partial(fit, epochs=1), workers=before)
+    return partial(train, partial(fit, epochs=2), workers=after, resume=True, changed=["workers", *changed])
+
+
+def own_quarter(gang, ids):
+    return ids.sum() / 4
+
+
+@pytest.mark.parametrize("every", [1, 1000])
+def test_one_workers_tracked_sum_of_fractions_is_not_doubled(every):
+    resume = adding_up(f"fractions {every}", own_quarter, 1, 2, checkpoint_every=every)
+    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'sums.total'\]"):
+        resume()
+    assert resume(workers=1, changed=[]).values == [2475]
+
+
+def test_that_sum_may_be_named():
+    assert sum(adding_up("named fractions", own_quarter, 1, 2, ["sums.total"])().values) == 3 * 1237.5
+
+
+def test_a_tracked_sum_of_all_ranks_fractions_needs_no_naming():
+    def add(gang, ids):
+        return gang.all_reduce(np.array([ids.sum() / 4]))
+
+    assert adding_up("shared fractions", add, 1, 3, checkpoint_every=2)().values == [2475] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays equal on all ranks, as weights do")
+def test_a_tracked_sum_of_equal_fractions_is_not_halved():
     with contextlib.suppress(dl.ResumeError):
-        assert train(partial(fit, epochs=2), workers=2, resume=True, changed=["workers"]).values[0] == 2475
+        assert sum(adding_up("equal fractions", lambda gang, ids: len(ids) / 8, 2, 1)().values) == 25
 
 
 class Decay:

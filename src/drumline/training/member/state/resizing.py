@@ -14,6 +14,7 @@ from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states
 from drumline.training.member.carried.arrays import data_of, is_dense, memory_of
+from drumline.training.member.carried.digests import numbers_in
 from drumline.training.member.carried.kinds import Globals, kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
@@ -21,6 +22,7 @@ from drumline.training.member.determinism.polars_seeds import polars_state, set_
 from drumline.training.member.loop.gradient_weights import DEBT
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.set_up.record import variable_named, written_name
+from drumline.training.member.state.snapshots import Snapshots
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
@@ -36,10 +38,11 @@ class Resizer:
     """
 
     def __init__(
-        self, launch: Launch, group: CollectiveGroup, tracker: Tracker, tell: Callable[[str], None]
+        self, launch: Launch, group: CollectiveGroup, tracker: Tracker, snapshots: Snapshots
     ) -> None:
         assert launch.resumption
-        self._resumption, self._group, self._tracker, self._tell = launch.resumption, group, tracker, tell
+        self._resumption, self._group, self._tracker = launch.resumption, group, tracker
+        self._tell, self._one_model = snapshots.tell, snapshots.one_model
         self._apart: set[str] = set()  # What the loop has made different on the two old ranks.
         self._moved: set[str] = set()  # What it has changed on old rank 0.
         self._changed = launch.spec.changed
@@ -81,6 +84,20 @@ class Resizer:
         )
         if is_last:
             self._check_named(named - renewed - seeds.keys(), leaves)
+        if is_last and self._is_resumed:
+            self._watch_copies(self._moved - named, leaves)
+
+    def _watch_copies(self, names: set[str], leaves: dict[str, Leaf]) -> None:
+        """An array of fractions may be weights or a rank's own sum. The next steps show which."""
+        tracked = self._tracker.tracked_memory()
+        objects = (name for name, leaf in leaves.items() if kind_of(leaf.value) != "array")
+        of_libraries = tuple(f"{name}." for name in objects if _is_of_model(leaves[name].value, tracked))
+        moved = (leaves[name].value for name in names & leaves.keys() if not name.startswith(of_libraries))
+        memory = {memory_of(each) for each in moved if kind_of(each) == "array" and not _is_trained(each)}
+        for path, array in numbers_in(self._tracker.states()):
+            name = ".".join(map(str, path))
+            if memory_of(array) in memory and not is_among(name, self._changed):
+                self._one_model.copied[path] = variable_named(name)
 
     def _numbers_among(self, names: set[str], leaves: dict[str, Leaf]) -> set[str]:
         """Those outside the model. That ranks agree on one does not show that it is not each one's own."""
@@ -126,11 +143,14 @@ class Resizer:
 def _is_of_model(value: Any, tracked: set[Hashable]) -> bool:
     """A tracked array of fractions, a tensor that is trained, or a library's object, such as an optimiser."""
     if kind_of(value) == "array":
-        is_trained = getattr(value, "requires_grad", False) and value.is_leaf
-        return bool(is_trained or (memory_of(value) in tracked and not _may_be_counts(value)))
+        return _is_trained(value) or (memory_of(value) in tracked and not _may_be_counts(value))
     module = str(type(value).__module__)
     is_plain = module.partition(".")[0] in sys.stdlib_module_names or type(value) is Globals
     return kind_of(value) == "attributes" and not (is_plain or is_users(module))
+
+
+def _is_trained(array: Any) -> bool:
+    return bool(getattr(array, "requires_grad", False) and array.is_leaf)
 
 
 def _may_be_counts(array: Any) -> bool:
