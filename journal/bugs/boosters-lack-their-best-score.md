@@ -1,4 +1,4 @@
-# Returned boosters lack their best round and score
+# Returned boosters lacked their best round and score
 
 **Found by** an independent check of the trainers as their users call them (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The booster is loaded from its trees, which end at the best round.
 
-**Fix.** None, for lack of time. The saved state has the best loss, but not whether that is the score or its negative.
+**Fix.** The saved state also has all scores of the best rounds and of the last, and both `train` and `load_booster` set `best_iteration` and `best_score` as the library does. XGBoost's `train` also gives the booster its `eval_metric`, which no saved model of that library holds. A best round that 0.6.0 ran has its number but no score, since that release did not save whether it kept the score or its negative.
 
-**Test.** `test_the_returned_booster_has_its_best_score`, which is expected to fail.
+**Test.** `test_the_booster_has_the_librarys_best_round_and_score` and `test_xgboosts_booster_keeps_its_metrics`.

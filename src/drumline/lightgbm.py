@@ -1,6 +1,7 @@
 """LightGBM on a gang: each rank has a share of the rows, and each boosting round is a step."""
 
 import re
+from collections import OrderedDict, defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -87,7 +88,7 @@ def train(
 
 def load_booster(checkpoint: Checkpoint) -> lgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
-    return _LightGBMTrainer.load(Saved.of(checkpoint, _LightGBMTrainer.library))
+    return _LightGBMTrainer.result(Saved.of(checkpoint, _LightGBMTrainer.library))
 
 
 class _LightGBMTrainer:
@@ -186,7 +187,7 @@ class _LightGBMTrainer:
             for kind, value, is_higher_better in each.results(metric, self._own_metrics):
                 first = first or kind
                 is_followed = not each.is_training and (kind == first or not self._follows_first_only)
-                scores.append(Score(f"{each.name}-{kind}", value, is_higher_better, is_followed))
+                scores.append(Score(each.name, kind, value, is_higher_better, is_followed))
         return scores
 
     def predictions(self) -> np.ndarray:
@@ -206,6 +207,15 @@ class _LightGBMTrainer:
         model = _first_rounds(saved.model, saved.best_rounds)
         assert model
         return model
+
+    @classmethod
+    def result(cls, saved: Saved) -> lgb.Booster:
+        booster = cls.load(saved)
+        booster.best_iteration, booster.best_score = saved.best_rounds or 0, defaultdict(OrderedDict)
+        last = max((each[0] for each in saved.scores), default=0)
+        for rows, metric, value in saved.scores_at(saved.best_rounds or last):
+            booster.best_score[rows][metric] = value
+        return booster
 
     def _count(self, rows: lgb.Dataset, name: str) -> list[int]:
         """One rank leaves its rows to LightGBM, which takes more kinds of them than can be counted here."""

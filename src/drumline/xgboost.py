@@ -104,6 +104,10 @@ def train(
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
     booster = boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
+    metrics = params.get("eval_metric", ())  # No saved model holds them.
+    booster.set_param(
+        [("eval_metric", each) for each in ([metrics] if isinstance(metrics, str) else metrics)]
+    )
     if gang.size > 1:
         _disconnect(gang)
     return booster
@@ -111,7 +115,7 @@ def train(
 
 def load_booster(checkpoint: Checkpoint) -> xgb.Booster:
     """The model in a checkpoint from `dl.load_checkpoint`, as `train` would return it."""
-    return _XGBoostTrainer.load(Saved.of(checkpoint, _XGBoostTrainer.library))
+    return _XGBoostTrainer.result(Saved.of(checkpoint, _XGBoostTrainer.library))
 
 
 def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.DMatrix, str]]) -> None:
@@ -240,9 +244,7 @@ class _XGBoostTrainer:
         scores = []
         for index, ((name, kind), value) in enumerate(values.items(), 1):
             is_followed = self._stops_early and index == len(values)
-            scores.append(
-                Score(f"{name}-{kind}", value, is_followed and self._is_maximised(kind), is_followed)
-            )
+            scores.append(Score(name, kind, value, is_followed and self._is_maximised(kind), is_followed))
         return scores
 
     def _update(self, number: int, objective: Callback) -> None:
@@ -326,6 +328,15 @@ class _XGBoostTrainer:
         if saved.best_rounds in (None, 0, booster.num_boosted_rounds()):
             return booster
         return _first_rounds(booster, saved.best_rounds)
+
+    @classmethod
+    def result(cls, saved: Saved) -> xgb.Booster:
+        booster = cls.load(saved)
+        if saved.best_rounds:
+            booster.best_iteration = saved.best_rounds - 1
+            if scores := saved.scores_at(saved.best_rounds):
+                booster.best_score = scores[-1][2]
+        return booster
 
     def _over_all_rows(self, matrix: xgb.DMatrix, metric: str) -> float:
         """Every rank has a model without trees evaluate all ranks' predictions."""

@@ -1,12 +1,13 @@
 """Once Drumline's `train` has returned, the library works on one rank's rows alone."""
 
+import re
 import sys
 
 import cloudpickle
 import pytest
 
 import drumline as dl
-from tests.boosting.comparing import lgb, train_with, xgb
+from tests.boosting.comparing import lgb, table, train_with, xgb
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = pytest.mark.usefixtures("connected")
@@ -42,15 +43,38 @@ def test_xgboost_can_connect_again_to_score_all_ranks_rows():
     assert (len(set(own)), len(set(joint))) == (2, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the booster is loaded from its trees alone")
-@pytest.mark.parametrize("library", ["lightgbm", "xgboost"])
-def test_the_returned_booster_has_its_best_score(library):
-    def fit(gang):
-        ids = 1.0 * gang.share()["id"]
-        rows, held = (
-            (lgb.Dataset if library == "lightgbm" else xgb.DMatrix)(ids[:, None], ids) for _ in "ab"
-        )
-        booster = train_with(library, gang, {}, 3, rows, {"held": held}, patience=2)
-        return getattr(booster, "best_score", None)
+def best_of(booster):
+    score = getattr(booster, "best_score", None)
+    scores = dict(score["held"]) if isinstance(score, dict) else {"score": score}
+    return scores | {"round": getattr(booster, "best_iteration", None)}
 
-    assert dl.train(fit, dl.range(100), workers=1).values[0]
+
+@pytest.mark.parametrize("patience", [None, 2])
+@pytest.mark.parametrize("library", ["lightgbm", "xgboost"])
+def test_the_booster_has_the_librarys_best_round_and_score(library, patience):
+    name = f"best {library} {patience}"
+    own, make = (lgb, lgb.Dataset) if library == "lightgbm" else (xgb, xgb.DMatrix)
+    params = {"objective": "binary", "metric": ["l2", "auc"]}
+    params = params if own is lgb else {"objective": "binary:logistic", "eval_metric": ["rmse", "auc"]}
+    params |= {"learning_rate": 1}
+
+    def fit(gang):
+        rows, held = (make(*table(part, "mixed binary")[:2]) for part in ("training", "held"))
+        if not gang and own is xgb:  # Its slice would drop both.
+            more = {"evals": [(held, "held")], "early_stopping_rounds": patience, "verbose_eval": False}
+            return xgb.train(params | {"nthread": 1}, rows, 20, **more)
+        trained = train_with(library, gang, params, 20, rows, {"held": held}, patience)
+        return trained if gang else trained[0]
+
+    returned = dl.train(fit, workers=1, name=name).values[0]
+    loaded = getattr(dl, library).load_booster(dl.load_checkpoint(name))
+    assert best_of(returned) == best_of(loaded) == pytest.approx(best_of(fit(None)))
+    assert not patience or 0 < returned.best_iteration < 18
+
+
+def test_xgboosts_booster_keeps_its_metrics():
+    def fit(gang):
+        rows = xgb.DMatrix(*table("training")[:2])
+        return dl.xgboost.train(gang, {"eval_metric": ["mae", "mphe"]}, rows, 2).eval(rows)
+
+    assert re.findall(r"eval-(\w+)", dl.train(fit, workers=1).values[0]) == ["mae", "mphe"]

@@ -114,6 +114,13 @@ def test_the_digests_of_bins_are_remembered():
     assert (saved.binned, saved.edits_of_bins) == ([b"in order", b"its bins"], 1)
 
 
+def test_the_scores_are_remembered():
+    """Never write this file again."""
+    data = Path(__file__).with_name("booster-state-2-scores.bin").read_bytes()
+    saved = Saved.read(unpack(*msgspec.msgpack.decode(data, type=tuple[Packed, dict[str, bytes]])), "xgboost")
+    assert (saved.scores_at(3), saved.scores_at(4)) == ([("held", "auc", 0.75)], [])
+
+
 if __name__ == "__main__":
     for each in ("xgboost", "lightgbm"):
         booster = train(each, STORED_ROUNDS, Tracker(), snapshots=(snapshots := []))

@@ -33,6 +33,8 @@ class Saved:
     first_round: int = 0  # This run's.
     best_rounds: int | None = None  # Under early stopping, the length of the best model.
     bests: dict[str, tuple[int, float]] = field(default_factory=dict)  # By score: its best length and loss.
+    # Of the best rounds and the last: the model's length, and each score's set, metric and value.
+    scores: list[tuple[int, str, str, float]] = field(default_factory=list)
     combining_metrics: list[str] = field(default_factory=list)  # The user's that call a collective.
     evaluated: list[int] | None = None  # A checksum of each set of rows that `bests` were scored on.
     settings: str | None = None  # LightGBM's parameters in the rounds after `kept_rounds`.
@@ -58,13 +60,22 @@ class Saved:
     def of(cls, checkpoint: Checkpoint, library: str) -> "Saved":
         return cls.read(checkpoint.state.get(TRACKED_NAME), library)
 
+    def scores_at(self, rounds: int) -> list[tuple[str, str, float]]:
+        """There are none of a round that 0.6.0 or an earlier release ran."""
+        return [(rows, metric, value) for at, rows, metric, value in self.scores if at == rounds]
+
 
 @dataclass(frozen=True)
 class Score:
-    name: str
+    rows: str  # The set's name.
+    metric: str
     value: float  # The same on every rank.
     is_higher_better: bool
     is_followed: bool  # By early stopping.
+
+    @property
+    def name(self) -> str:
+        return f"{self.rows}-{self.metric}"
 
 
 class RoundTrainer(Protocol[B]):
@@ -98,8 +109,8 @@ class RoundTrainer(Protocol[B]):
     def trees(self, model: bytes) -> bytes:
         """The part of a dump that predictions depend on."""
 
-    def load(self, saved: Saved) -> B:
-        """A booster for predictions, up to the best round."""
+    def result(self, saved: Saved) -> B:
+        """A booster for predictions, up to the best round, with that round's number and scores."""
 
 
 class _State(Generic[B]):
@@ -139,6 +150,12 @@ def _follow(saved: Saved, scores: list[Score], rounds: int, min_delta: float) ->
         is_best = name not in earlier or loss < earlier[name][1] - min_delta
         saved.bests[name] = (rounds, loss) if is_best else earlier[name]
     saved.best_rounds = next((best for best, _ in saved.bests.values()), None)
+
+
+def _keep_scores(saved: Saved, scores: list[Score], rounds: int) -> None:
+    bests = {best for best, _ in saved.bests.values()} - {rounds}
+    earlier = [each for each in saved.scores if each[0] in bests]
+    saved.scores = earlier + [(rounds, each.rows, each.metric, float(each.value)) for each in scores]
 
 
 def _checksums(gang: Gang, labels: list[np.ndarray]) -> list[int]:
@@ -198,6 +215,8 @@ def boost(
     # The best score of another run, or on other rows, says nothing about the rounds to come.
     if not gang.step or not patience or saved.evaluated not in (None, evaluated):
         saved.best_rounds, saved.bests = None, {}
+    if not gang.step:
+        saved.scores = []
     saved.evaluated = evaluated
     terms = Terms(settings={"params": dict(sorted(params.items())), **digests}, own_limits=["boost.patience"])
     for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1), terms):
@@ -210,8 +229,9 @@ def boost(
         gang.report(**{score.name: score.value for score in scores})
         if patience:
             _follow(saved, scores, number + 1, min_delta)
+        _keep_scores(saved, scores, number + 1)
     state.state_dict()
     state.has_begun = False  # The model is final, and the caller may free the rows.
     if difference := first_difference(gang, {"their trees": trainer.trees(saved.model)}):
         raise Error(f"{difference}, so {trainer.library} did not grow one model from all rows: set workers=1")
-    return trainer.load(saved)
+    return trainer.result(saved)
