@@ -6,7 +6,7 @@
 |---|---|---|
 | A machine that computes wrongly goes unnoticed without a twin | Impossible. The training function is arbitrary, so any number that a rank sends could be right, and only computing it again can tell. That is `replicas=2` | None, since it would assert that any function's result is known |
 | Checkpoints go on unchecked 30 s after a replica's loss | With no twin, nothing can check them, as above. Holding them would turn the next loss into the loss of all steps since. The run is then as safe as one without replicas | `test_held_replicas.py` |
-| State in native code, a thread or a service is lost | [Impossible in general](hidden-state-that-matters-later.md). Saving libc's and Numba's generators is not built | `test_open_bugs.py`, `test_open_drain_bugs.py` |
+| State in native code, a thread or a service is lost | [Impossible in general](hidden-state-that-matters-later.md). [The C library's generator](libcs-generator-began-again.md) is saved, and Numba's is not | `test_open_bugs.py`, `test_open_drain_bugs.py` |
 | Such a loss passes after an edit, on another processor, or with `deterministic=False` | Impossible. Other bits are the only sign of it, and these three cause other bits by themselves. The steps cannot be repeated as before, since the old code or machine is gone. A run now [waits for its processor](a-run-changed-its-processor.md), which makes one case rarer | `test_open_bugs.py` |
 | Without seccomp or `fanotify`, native reads are unseen | Such a kernel does not report them. Refusing every restart there would end every run at its first fault. A shim of libc would see some, and is not built for this | `test_open_state_bugs.py` |
 | A replica repeats the line that its lost twin had just appended | Not built. Restarting the gang when the replica is held at an append would miss one that lags, and has yet to come to it. It needs the comparison of lines that a restart makes | `test_held_replicas.py` |

@@ -1,5 +1,6 @@
 """The process's stored settings still restore. Running this module writes the fixture anew."""
 
+import ctypes
 import decimal
 import os
 from pathlib import Path
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 from drumline.training.checkpoints.format import RankState
+from drumline.training.member.state.settings import Settings
 from drumline.training.member.state.tracking import Tracker
 from tests.formats.test_carried_state import run
 
@@ -65,6 +67,15 @@ def run_apart(tracker, count, snapshots):
 def test_three_stored_steps_and_two_more_are_five():
     state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
     assert run_apart(Tracker(state, blobs), 2, []) == run_apart(Tracker(), 5, [])
+
+
+def test_the_stored_generator_of_the_c_library_goes_on():
+    """Never write this file again. It has the state after one draw from the seed 7."""
+    state, libc = FIXTURE.with_name("libc-random-6.bin").read_bytes(), ctypes.CDLL(None)
+    Settings().restore({("ctypes", "generator of the C library"): state})
+    drawn = libc.rand()
+    libc.srand(7)
+    assert drawn == [libc.rand(), libc.rand()][1]
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """State of the process comes back, even if it first matters long after the steps that are compared."""
 
+import ctypes
 import decimal
 import io
 import os
@@ -87,3 +88,34 @@ def test_an_epoch_takes_no_attribute_that_a_restart_would_lose(connected):
 
     with pytest.raises(dl.TaskError, match="'Epoch' object has no attribute 'loss'"):
         dl.train(fit, dl.range(10), workers=1)
+
+
+def drawing_natively(name, crash_at=None, epochs=2, **options):
+    def fit(gang):
+        ctypes.CDLL(None).srand(gang.rank + 5)
+        drawn = []
+        for epoch in gang.epochs(epochs):
+            drawn.append(ctypes.CDLL(None).rand())
+            for _ in epoch.batches(5):
+                crash_once_saved(gang, name, crash_at)
+            drawn.append(ctypes.CDLL(None).rand())
+        return drawn
+
+    return dl.train(fit, dl.range(60), name=name, checkpoint_every=4, **{"workers": 2} | options)
+
+
+@pytest.mark.parametrize("crash_at", [4, 8])
+def test_the_generator_of_the_c_library_comes_back(connected, crash_at):
+    restarted, libc = drawing_natively(f"libc {crash_at}", crash_at), ctypes.CDLL(None)
+    assert restarted.generations == 2
+    for rank, drawn in enumerate(restarted.values):
+        libc.srand(rank + 5)
+        assert drawn == [libc.rand() for _ in range(4)]
+
+
+def test_other_workers_keep_their_own_seeds_for_it(connected):
+    drawing_natively("libc resized", epochs=1)
+    resumed = drawing_natively(
+        "libc resized", workers=3, resume=True, changed=["workers", "drawn", "schedule"]
+    )
+    assert len({drawn[-1] for drawn in resumed.values}) == 3

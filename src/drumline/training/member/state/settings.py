@@ -1,7 +1,7 @@
 """State that a loop can change although none of its variables leads to it: the process's own.
 
 That is the environment, the libraries' settings that decide results, the random generators among a
-library's globals, and the counts of progress bars.
+library's globals, the C library's own, and the counts of progress bars.
 """
 
 import contextlib
@@ -18,6 +18,7 @@ import numpy as np
 from drumline.runtime.ownership import is_users
 from drumline.runtime.variables.api import SETTINGS, Setting
 from drumline.training.member.carried import random_states
+from drumline.training.member.determinism import libc_random
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.state import variables
 
@@ -25,6 +26,7 @@ Values = dict[tuple[str, str], Any]  # By a module and a name.
 ENVIRONMENT = "os.environ"  # In place of a module.
 _IMPORTER = "os.environ set by"  # Likewise. The value is the module whose import set that variable.
 _FOLDER = "os", "working folder"
+_OF_LIBC = "ctypes", "generator of the C library"
 _GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
 
 
@@ -40,7 +42,8 @@ def _set_bars(tqdm: Any, counts: list[float]) -> None:
 
 
 _SETTINGS = SETTINGS | {
-    ("tqdm.std", "counts"): Setting(lambda m: [bar.n for bar in _manual_bars(m)], _set_bars)
+    ("tqdm.std", "counts"): Setting(lambda m: [bar.n for bar in _manual_bars(m)], _set_bars),
+    _OF_LIBC: Setting(libc_random.read_state, libc_random.write_state),
 }
 
 
@@ -62,7 +65,9 @@ class Settings:
             changed[key] = variables.seal(key[1], first.get(key), changed[key])
         return changed
 
-    def restore(self, changes: Values, is_new_run: bool = False) -> None:
+    def restore(self, changes: Values, is_new_run: bool = False, is_resized: bool = False) -> None:
+        if is_resized:  # Every rank would draw rank 0's numbers.
+            changes = {key: value for key, value in changes.items() if key != _OF_LIBC}
         now, wanted = self._read(), self._first | changes
         for key, value in changes.items():
             if key[0] == ENVIRONMENT and isinstance(value, tuple | bytes):  # 0.4.0 stored them as text.

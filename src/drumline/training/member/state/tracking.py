@@ -337,7 +337,7 @@ class Tracker:
         if with_generators:
             restore_generators(states := self._process_state_in(saved))
             if self._settings and "settings" in states:
-                self._settings.restore(states["settings"], self._is_resumed)
+                self._settings.restore(states["settings"], self._is_resumed, bool(self.resize))
             self.files.restore(states.get("files", {}))
             self.files.restore_times(states)
             self.files.restore_logs(states.get("logs", {}), self.has_lost_steps)
