@@ -6,6 +6,7 @@ import pytest
 
 import drumline as dl
 from drumline import pickled
+from drumline.data.logical.digests import Digester
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
 from drumline.training.checkpoints.packing import pack, unpack
 
@@ -33,3 +34,15 @@ def test_a_tensor_names_only_the_module_that_never_moves():
 )
 def test_a_name_that_an_earlier_release_pickled_is_found(module, name, expected):
     assert pickled.loads(b"cdrumline.%s\n%s\n." % (module, name)) is expected
+
+
+def test_the_trainers_functions_have_the_digests_of_0_6_0():
+    """A decorator would change one, and no job that names it would be recognised."""
+    ours = pytest.importorskip("drumline.torch")
+    stored = {
+        "average_gradients": "6f791b336b0d4d6a46ca037c8659a63b",
+        "weigh_by_rows": "98a7e4d646210449970cc1a517f90c77",
+        "init_process_group": "83e9ac28f839a994e0462c1287ca285d",
+        "shared_backward": "4f24c20fc3b6492f9d777f14cfb9c768",
+    }
+    assert {name: Digester().digest(getattr(ours, name)) for name in stored} == stored

@@ -29,7 +29,6 @@ _WINDOW = "_averaged_in"  # As a module's attribute, it is carried across a rest
 _slower: dict[int, Weight] = {}  # By wrappers' ids: a weight of their own, for their later buckets.
 
 
-@_disable_dynamo
 def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     """Replace each gradient by its mean over the gang, weighted by each rank's rows since the last call.
 
@@ -44,6 +43,11 @@ def average_gradients(gang: Gang, module: torch.nn.Module) -> None:
     If the ranks' parameters differ in the first step that calls this, all take those of rank 0. If they
     drift apart later, the run stops.
     """
+    _average(gang, module)  # A decorator here would change the digests of stored calls that name it.
+
+
+@_disable_dynamo
+def _average(gang: Gang, module: torch.nn.Module) -> None:
     parameters = [parameter for parameter in module.parameters() if parameter.requires_grad]
     weight, is_first = _weight_of(gang, module, module, scales_of(parameters))
     for parameter in parameters:
