@@ -11,4 +11,6 @@ What a branch changes through another call is still compared, since the bytecode
 An independent check (a model) found that argument false for a branch that always goes one way: `if elapsed < limit` around the step excused all that the step assigns.
 Now the branch must also reset the float that it tests, and hold no loop.
 
+**Still open.** A branch in a helper is not read. We tried the same rule on the attributes of `self` in the methods of the loop's objects, which made the expected failure pass. But it then excused a model's weights for a branch in a method that never ran, if a clock set the tested attribute elsewhere. That could hide lost state, which is worse than a missing replica, so it was not kept.
+
 **Tests.** `tests/training/test_whole_state.py` and `test_open_copy_bugs.py`.
