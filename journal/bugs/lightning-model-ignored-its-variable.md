@@ -14,4 +14,4 @@
 
 **What is left.** While a second variable or attribute still holds the fitted module, that one is saved. The function has then kept both, as if it had loaded the best one into a new variable.
 
-**Test.** `test_another_module_in_the_fitted_ones_place_is_refused` and the two below it. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what must go on working.
+**Test.** `test_another_module_in_the_fitted_ones_place_is_refused` and the two below it. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what must go on working. The refusal of a baseline is expected to fail in `test_a_baseline_may_be_scored_in_the_fitted_modules_variable`.

@@ -289,6 +289,15 @@ def test_another_module_in_the_fitted_ones_place_is_refused(case):
         train(locals()[case])
 
 
+@pytest.mark.xfail(strict=True, raises=dl.GangFailedError, reason="it looks like a reloaded best model")
+def test_a_baseline_may_be_scored_in_the_fitted_modules_variable():
+    def fit(gang):
+        (fitter := trainer(gang, 2)).fit(net := line())
+        fitter.test(net := type(net)(), verbose=False)
+
+    train(fit)
+
+
 @pytest.mark.parametrize("kept", ["best", "last"])
 def test_the_function_may_then_say_which_to_save(kept):
     def fit(gang):
