@@ -3,6 +3,7 @@
 import pytest
 
 from tests.training.restarting import answer_of
+from tests.training.test_rerun_gaps import open_bug
 from tests.training.test_retry_edits import submit  # noqa: F401
 
 STAGES = """
@@ -161,3 +162,39 @@ for seed in range(2):
 lose_machine(), answer(dl.load_checkpoint("seed-0").run)
 """
     assert answer_of(cluster, program) == ["r1"]
+
+
+LEFT = '[each for each in "abc" if not (top / "done" / each).exists()]'
+COUNTED = {
+    "what is listed": ("range(len(os.listdir(top / 'todo')))", "True"),
+    "until all are listed": ("range(3)", "len(os.listdir(top / 'done')) < 3"),
+    "what is tested for": (f"range(len({LEFT}))", "True"),
+}
+
+
+@open_bug("X")
+@pytest.mark.parametrize(
+    "rounds, is_due",
+    [
+        *(pytest.param(*each, id=name) for name, each in COUNTED.items()),
+        pytest.param(
+            "range(3)", LEFT, id="until all are tested for", marks=open_bug("it looks like a sweep")
+        ),
+    ],
+)
+def test_a_round_that_is_named_by_its_counter_gets_no_earlier_rounds_run(cluster, rounds, is_due):
+    (cluster.work / "done").mkdir(), (cluster.work / "todo").mkdir()
+    [(cluster.work / "todo" / shop).touch() for shop in "abc"]
+    program = f"""
+fit = lambda gang: min({{*os.listdir(top / "todo")}} - {{*os.listdir(top / "done")}})
+try:
+    for n in {rounds}:
+        if {is_due}:
+            [shop] = dl.train(fit, workers=1, name=f"m{{n}}").values
+            again and sys.exit(answer(shop))
+            (top / "todo" / shop).rename(top / "done" / shop)
+            n == 1 and lose_machine()
+except dl.ResumeError as error:
+    answer("may be another round" in str(error))
+"""
+    assert answer_of(cluster, program) in (["c"], [True])

@@ -27,8 +27,14 @@ def restarted(cluster, folder, program):
         (POLARS, ONCE),
         (f'read("in").schema and {POLARS}', WRITE),
         pytest.param(f"dl.get(dl.remote(lambda: {POLARS}).remote())", ONCE, marks=ELSEWHERE),
+        pytest.param(
+            f"(child := os.fork()) and os.waitpid(child, 0) or os._exit(0 * int({POLARS}))",
+            WRITE,
+            marks=ELSEWHERE,
+        ),
+        pytest.param('os.system(f"cat {HERE}/in/* > /dev/null")', ONCE, marks=ELSEWHERE),
     ],
-    ids=["above once", "after Drumline's own", "in a task"],
+    ids=["above once", "after Drumline's own", "in a task", "in a fork", "in a command"],
 )
 def test_it_is_refused(shared_cluster, tmp_path, mean, write):
     job = restarted(shared_cluster, tmp_path, f'seen["mean"] = {mean}\n{write}')
@@ -45,3 +51,23 @@ seen["below"] = {POLARS}
     job = restarted(shared_cluster, tmp_path, program)
     assert not job.returncode, job.output
     assert json.loads((tmp_path / "seen").read_text()) == {"recorded": 20, "above": 20, "below": 0}
+
+
+def test_so_do_a_child_and_a_task_that_do_not_read_it_with_another_library(shared_cluster, tmp_path):
+    program = f"""
+os.system("true"), dl.get(dl.remote(os.getpid).remote())
+seen["above"] = read("in").collect()["v"].mean()
+{WRITE}
+os.system(f"cat {{HERE}}/in/* > /dev/null")
+seen["below"] = dl.get(dl.remote(lambda: {POLARS}).remote())
+"""
+    job = restarted(shared_cluster, tmp_path, program)
+    assert not job.returncode, job.output
+    assert json.loads((tmp_path / "seen").read_text()) == {"above": 20, "below": 0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the rows are only printed")
+def test_the_old_table_may_be_printed_above_its_overwrite(shared_cluster, tmp_path):
+    program = f'print({POLARS})\nwrite(dl.range(2).select(v="id"), "in")'
+    job = restarted(shared_cluster, tmp_path, program)
+    assert not job.returncode, job.output

@@ -125,3 +125,15 @@ write(dl.from_polars(pl.read_parquet(servers_view) * 2), "out"), point("written"
 """
     retry(shared_cluster, tmp_path, program, "written", is_edited)
     assert rows_in(tmp_path) == [2]
+
+
+@open_bug("the rows' input is not seen, so it may have been deleted")
+@pytest.mark.parametrize(
+    "rows", ["pl.read_csv(HERE / 'prices.csv')", "pl.select(v=price)"], ids=["a mended file", "a timing"]
+)
+def test_an_unedited_retry_may_overwrite_rows_from_memory(shared_cluster, tmp_path, rows):
+    program = f"""pl.select(v=(price := 1 if is_first("began") else 2)).write_csv(HERE / "prices.csv")
+write(dl.from_polars({rows}), "out"), point("written")
+"""
+    job = retry(shared_cluster, tmp_path, program, "written", is_edited=False)
+    assert not job.returncode and rows_in(tmp_path) == [2], job.output

@@ -61,3 +61,44 @@ def test_a_restart_materializes_again_if_nothing_was_lost(shared_cluster, tmp_pa
     arrive(tmp_path, a=[1], b=[2])
     job = run(shared_cluster, tmp_path, program, "loss", "taken")
     assert not job.returncode and rows_in(tmp_path) == [1, 2], job.output
+
+
+def upstream(folder, options="", rows=2):
+    """The code of a job that writes the table."""
+    frame = f"dl.range({rows}).select(v='id', day=pl.col('id') % 2).repartition(2)"
+    return f"import drumline as dl, polars as pl; {frame}.write_parquet('{folder}/in', {options})"
+
+
+def after_upstream(cluster, folder, options, meanwhile, rows=HELD):
+    cluster.run(upstream(folder, options))
+    program = f"""import shutil, subprocess
+def write_anew():
+    code = {upstream(folder, f"overwrite=True, {options}", rows=3)!r}
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+rows = {rows}
+is_first("read") and [{meanwhile}]
+point("taken"), write(rows, "out")"""
+    return run(cluster, folder, program, "loss", "taken")
+
+
+@open_bug("X")
+@pytest.mark.parametrize("options", ["", "partition_by='day'"], ids=["plain", "partitioned"])
+def test_a_table_that_another_job_has_overwritten_is_materialized_again(shared_cluster, tmp_path, options):
+    job = after_upstream(shared_cluster, tmp_path, options, "write_anew()")
+    assert not job.returncode and rows_in(tmp_path) == [0, 1, 2], job.output
+
+
+@pytest.mark.parametrize(
+    "meanwhile",
+    [
+        "shutil.rmtree(HERE / 'in'), write_anew()",
+        "min(HERE.glob('in/*.parquet')).unlink()",
+        "[*map(os.remove, HERE.glob('in/*.parquet'))], write_anew()",
+    ],
+    ids=["the folder, which is filled again", "one file", "all files, and it is filled again"],
+)
+def test_one_that_the_program_has_deleted_is_not(shared_cluster, tmp_path, meanwhile):
+    rows = "dl.read_parquet(sorted(HERE.glob('in/*.parquet'))).materialize()"
+    job = after_upstream(shared_cluster, tmp_path, "", meanwhile, rows)
+    assert job.returncode and not (tmp_path / "out").exists(), job.output
