@@ -172,7 +172,6 @@ COUNTED = {
 }
 
 
-@open_bug("X")
 @pytest.mark.parametrize(
     "rounds, is_due",
     [

@@ -27,12 +27,8 @@ def restarted(cluster, folder, program):
         (POLARS, ONCE),
         (f'read("in").schema and {POLARS}', WRITE),
         pytest.param(f"dl.get(dl.remote(lambda: {POLARS}).remote())", ONCE, marks=ELSEWHERE),
-        pytest.param(
-            f"(child := os.fork()) and os.waitpid(child, 0) or os._exit(0 * int({POLARS}))",
-            WRITE,
-            marks=ELSEWHERE,
-        ),
-        pytest.param('os.system(f"cat {HERE}/in/* > /dev/null")', ONCE, marks=ELSEWHERE),
+        (f"(child := os.fork()) and os.waitpid(child, 0) or os._exit(0 * int({POLARS}))", WRITE),
+        ('os.system(f"cat {HERE}/in/* > /dev/null")', ONCE),
     ],
     ids=["above once", "after Drumline's own", "in a task", "in a fork", "in a command"],
 )

@@ -46,9 +46,9 @@ point("taken")
     assert is_refused(job) or rows_in(tmp_path) == [seen(tmp_path)["id"]]
 
 
-@open_bug("a listing by native code is not seen")
-def test_input_that_native_code_has_listed_is_not_left_out_of_an_overwrite(shared_cluster, tmp_path, table):
-    listing = "seen['done'] = pl.read_parquet(f'{HERE}/in/*.parquet')['v'].to_list()"
+@open_bug("only the program's own process is watched")
+def test_input_that_a_task_has_listed_is_not_left_out_of_an_overwrite(shared_cluster, tmp_path, table):
+    listing = "seen['done'] = dl.get(dl.remote(lambda: [*pl.read_parquet(HERE / 'in')['v']]).remote())"
     job = run(shared_cluster, tmp_path, STAGED.format(listing, ""), "loss", "")
     assert is_refused(job) or rows_in(tmp_path) == seen(tmp_path)["done"]
 

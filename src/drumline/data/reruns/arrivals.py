@@ -17,7 +17,7 @@ from drumline.data.io.storage import File
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns.callers import as_noted, quick_digest
 from drumline.errors import ResumeError
-from drumline.runtime.reruns import draws, fresh, glances
+from drumline.runtime.reruns import draws, fresh, native_listings
 
 _MOST_FILES, _MOST_BYTES = 64, 1 << 20  # So many, of that size each, are known by their bytes.
 _MOST_FETCHED_BYTES = 256 << 20  # So are an attempt's new files, up to this much in all.
@@ -89,7 +89,7 @@ def seen_by_program(left_out: Iterable[str], read: Iterable[str]) -> str:
     known = {above for folder in set(map(os.path.dirname, read)) for above in Path(folder, "_").parents}
     for folder, path in {os.path.dirname(each): each for each in left_out if os.path.isabs(each)}.items():
         for above in Path(folder, "_").parents:
-            if glances.has_listed(str(above)):
+            if native_listings.has_listed(str(above)):
                 return path
             if above in known:
                 break

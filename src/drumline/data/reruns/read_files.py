@@ -63,11 +63,15 @@ class ReadFiles(Struct, frozen=True, array_like=True):
 
     def fate(self, listed: Sequence[File], s3: Storage | None = None) -> Fate:
         """A file that is not among the `listed`, and cannot be looked for, counts as gone."""
-        if self._fate_among(listed) == "there":
+        if self.fate_among(listed) == "there":
             return "there"
-        return self._fate_among([*listed, *self._local(), *self._remote(s3)])
+        return self.fate_among([*listed, *self.present(s3)])
 
-    def _fate_among(self, files: Sequence[File]) -> Fate:
+    def present(self, s3: Storage | None) -> list[File]:
+        """All that its folders hold now."""
+        return [*self._local(), *self._remote(s3)]
+
+    def fate_among(self, files: Sequence[File]) -> Fate:
         if not self.marks:
             older = _marks(each for each in files if each.modified_ns <= self.newest_ns)
             return "there" if self.digest in (_digest(older), _digest(set())) else "gone"

@@ -26,7 +26,7 @@ class RemoteReads:
     def add(self, caller: Caller, folders: Iterable[str]) -> None:
         if not (caller.step and (log := self._history.log).is_kept):
             return
-        read = {RemoteReadNote(caller.step.run, _table_of(e)) for e in folders if e.startswith(SCHEME)}
+        read = {RemoteReadNote(caller.step.run, table_of(e)) for e in folders if e.startswith(SCHEME)}
         with self._lock:
             for note in read - self._notes:
                 log.note(log.new_index(), note)
@@ -35,11 +35,11 @@ class RemoteReads:
     def rewritten(self, run: int, index: int) -> str:
         """An input of the run at that index that was written after it, though the program now comes to it."""
         notes, passed = self._history.notes, self._history.callers
-        own = {_table_of(e.folder) for _, e in notes.values() if e.place.step and e.place.step.run == run}
+        own = {table_of(e.folder) for _, e in notes.values() if e.place.step and e.place.step.run == run}
         read = {each.table for each in self._notes.copy() if each.run == run} - own
         later = (note.folder for at, note in map(notes.__getitem__, passed) if at > index)
         return next((table for folder in later for table in read if is_within(folder, table)), "")
 
 
-def _table_of(folder: str) -> str:
+def table_of(folder: str) -> str:
     return "/".join(reversed([*itertools.dropwhile(is_partition, reversed(folder.split("/")))]))

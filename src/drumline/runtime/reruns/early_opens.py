@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from drumline.errors import ResumeError
 from drumline.runtime.connecting import connect
-from drumline.runtime.reruns import file_events, glances
+from drumline.runtime.reruns import file_events, glances, own_marks
 from drumline.runtime.reruns.job_log import job_log_of
 
 MOST_FILES = 256  # Of one write.
@@ -37,6 +37,7 @@ class _Opens:
         self.writes: dict[str, int] = {}  # By a file's name, which has its write's tag.
         self._own = Counter[str]()  # Opens whose events are yet to be taken.
         self._opened: set[int] = set()
+        self.opened_by_others: set[int] = set()
         os.register_at_fork(after_in_child=self.writes.clear)
 
     def watch(self, index: int, write: _Write) -> None:
@@ -55,8 +56,10 @@ class _Opens:
     def opened(self) -> set[int]:
         if self.writes:
             with self._lock:
-                for name in (name for name, pid in self._events.take() if pid == os.getpid()):
-                    if self._own[name]:
+                for name, pid in self._events.take():
+                    if pid != os.getpid():
+                        self.opened_by_others.add(self.writes[name])
+                    elif self._own[name]:
                         self._own[name] -= 1
                     else:
                         self._opened.add(self.writes[name])
@@ -85,8 +88,13 @@ def part_opens() -> None:
 def check_unread(index: int, folder: str) -> None:
     """Before the write of that index is passed over."""
     if index in _opens.opened():
-        raise ResumeError(
-            f"the program was started again, and has read {folder} with another library, above a write that "
-            "had already replaced its rows. Put that read in a call of dl.once. To go on now, take it out or "
-            "write its first result in its place, and retry"
-        )
+        reader = "has read"
+    elif index in _opens.opened_by_others and own_marks.has_started_child():  # The kernel names no other.
+        reader = "a child process of it seems to have read"
+    else:
+        return
+    raise ResumeError(
+        f"the program was started again, and {reader} {folder} with another library, above a write that had "
+        "already replaced its rows. Put that read in a call of dl.once. To go on now, take it out or write "
+        "its first result in its place, and retry"
+    )

@@ -6,7 +6,7 @@ import os
 import struct
 
 # From the kernel's fanotify.h and fcntl.h. Linux 5.13 gives anyone a watch that reports files by handle.
-ACCESS, CLOSE_UNWRITTEN, OPEN = 1, 0x10, 0x20
+ACCESS, CLOSE_UNWRITTEN, OPEN, OF_FOLDERS = 1, 0x10, 0x20, 0x40000000
 _CLOEXEC, _NONBLOCK, _REPORT_HANDLES, _ADD_MARK, _AT_FDCWD, _FOLLOW = 1, 2, 0x200, 1, -100, 0x400
 _EVENT, _HANDLE_AT, _MOST_HANDLE_BYTES = struct.Struct("I16xi"), 36, 128
 _libc = ctypes.CDLL(None)

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from drumline.errors import ResumeError
 from drumline.runtime.connecting import connect
-from drumline.runtime.reruns import glances
+from drumline.runtime.reruns import glances, native_listings
 from drumline.runtime.reruns.job_log import JobLog, job_log_of
 from drumline.runtime.reruns.retries import checks_at_end, last_end
 from drumline.runtime.session_calls import call_in_session
@@ -78,7 +78,11 @@ def running_child() -> str:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
     except ChildProcessError:
         return ""
-    return _MEANS["os.fork"] if _MEANS["os.fork"] in _used_means() else ""
+    return _MEANS["os.fork"] if has_started_child() else ""
+
+
+def has_started_child() -> bool:
+    return _MEANS["os.fork"] in _used_means()
 
 
 def _few(names: set[str]) -> list[str]:
@@ -126,7 +130,7 @@ def _doubt(table: str) -> str:
     local = list(filter(os.path.isabs, _left_out[table][1]))
     if not all(map(os.path.exists, local)) or _gone_tests.get(table, bool)():
         return "some of it has gone"
-    if any(map(glances.has_listed, set(map(os.path.dirname, local)))):
+    if any(map(native_listings.has_listed, set(map(os.path.dirname, local)))):
         return "it has listed those files"
     return f"it has {min(means)}" if (means := _used_means()) else ""
 

@@ -15,6 +15,7 @@ from drumline.runtime.reruns.draws import record_draws
 from drumline.runtime.reruns.early_opens import watch_replaced_tables
 from drumline.runtime.reruns.generators import seed_all
 from drumline.runtime.reruns.glances import watch_program
+from drumline.runtime.reruns.native_listings import watch_input_folders
 from drumline.runtime.reruns.opened_folders import watch_written_folders
 from drumline.runtime.reruns.own_marks import watch_marks
 from drumline.runtime.reruns.retries import checks_at_end, digest_included_files
@@ -49,6 +50,7 @@ if __name__ == "__main__":
     note_last_end()
     watch_program()
     watch_marks()
+    watch_input_folders()
     try:
         run_as_main(sys.argv[0])
     except SystemExit as ending:

@@ -241,22 +241,28 @@ class Matcher:
         if has_ended and stored.precedes_retry and is_unsure:
             self.reason = "it may have read something that has changed"
             return False
-        if has_ended and self._here.place and self._here.place.is_counted and not self._has_own_name():
+        if has_ended and self._here.place and self._here.place.is_counted:
             self._check_marks(stored)
         return True
 
-    def _has_own_name(self) -> bool:
-        """Whether the function's rounds are known to have a name each."""
-        code, runs = self._call.parts.code, self._runs.earlier
+    def _is_sweep(self) -> bool:
+        """Whether the loop has its old bounds, and its rounds are known to have a name each."""
+        code, runs, now = self._call.parts.code, self._runs.earlier, self._here.round
         names = [
             each.call.name for each in runs if isinstance(each.note, CallNote) and each.note.code == code
         ]
-        return len(set(names)) == len(names) > 1
+        return now.is_named and bool(now.counts) and len(set(names)) == len(names) > 1
 
     def _check_marks(self, stored: Stored) -> None:
         """A function may find its round by the names that the program has since added or removed."""
         index, runs, own = stored.call.index, self._runs.earlier, {*stored.uses.outputs, *stored.uses.logs}
         for name in stored.uses.changed_glances():
+            path = files.path_of(name)
+            # A name that is made from the counter begins again with it, if the program goes by those marks.
+            if self._is_sweep() and not glances.has_listed(
+                path if name[-1] == "/" else os.path.dirname(path)
+            ):
+                continue
             later = _paths_left_by(runs) - _paths_left_by([e for e in runs if e.call.index <= index])
             old, now = stored.uses.glances[name], files.glance(name, own | later)
             if old != now and name not in later and (name.endswith("/") or files.MISSING in (old, now)):

@@ -1,0 +1,98 @@
+"""Whether a restarted program has listed a folder of its unfinished run's input, even in native code."""
+
+import contextlib
+import os
+import sys
+import threading
+from collections import Counter
+from pathlib import PurePath
+from typing import Any
+
+from msgspec import Struct
+
+from drumline.runtime.connecting import connect
+from drumline.runtime.reruns import file_events, files, glances
+from drumline.runtime.reruns.job_log import job_log_of
+
+MOST_FOLDERS = 1024
+
+
+class _Read(Struct, frozen=True, array_like=True):
+    folders: list[str]
+
+
+class _Write(Struct, frozen=True, tag="write 2"):
+    read: _Read | None = None
+
+
+class _Call(Struct, frozen=True, tag="call 1"):
+    sources: list[str] = []
+
+
+class _Listings:
+    """Python announces each of its opens, so any further open of a folder in this process is native."""
+
+    def __init__(self) -> None:
+        self._events = file_events.FileEvents(file_events.OPEN | file_events.OF_FOLDERS)
+        self._lock = threading.RLock()
+        self.folders: dict[tuple[int, int], str] = {}  # By device and inode, without links.
+        self._announced = Counter[str]()  # Opens whose events are yet to be taken.
+        self._listed: set[str] = set()
+        os.register_at_fork(after_in_child=self.folders.clear)
+
+    def watch(self, folder: str) -> None:
+        if (inode := _inode_of(folder)) and self._events.watch(folder, folder):
+            self.folders[inode] = folder
+
+    def on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in ("os.listdir", "os.scandir", "open") or isinstance(arguments[0], int):
+            return
+        if (inode := _inode_of(arguments[0] or ".")) and (folder := self.folders.get(inode)):
+            with self._lock:
+                self.listed()
+                self._announced[folder] += 1
+
+    def listed(self) -> set[str]:
+        if self.folders:
+            with self._lock:
+                for folder in (folder for folder, pid in self._events.take() if pid == os.getpid()):
+                    if self._announced[folder]:
+                        self._announced[folder] -= 1
+                    else:
+                        self._listed.add(folder)
+        return self._listed
+
+
+def _inode_of(path: Any) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError, ValueError, TypeError):
+        return (status := os.stat(path)).st_dev, status.st_ino
+    return None
+
+
+_listings = _Listings()
+
+
+def watch_input_folders() -> None:
+    """Call it before the program runs."""
+    if not int(os.environ.get("DRUMLINE_ATTEMPT", 0)):
+        return
+    with connect() as session:
+        if not (log := job_log_of(session)).unfinished:
+            return
+    read = {os.path.dirname(files.path_of(name)) for _, call in log.notes(_Call) for name in call.sources}
+    read |= {each for _, write in log.notes(_Write) if write.read for each in write.read.folders}
+    # A new partition shows in the folder above.
+    paths = {str(above) for each in read if os.path.isabs(each) for above in PurePath(each, "_").parents}
+    for folder in {os.path.realpath(each) for each in sorted(paths, key=len)[:MOST_FOLDERS]}:
+        _listings.watch(folder)
+    if _listings.folders:
+        sys.addaudithook(_listings.on_event)
+
+
+def part_listings() -> None:
+    """Call after Drumline has listed a folder, or the kernel may join that with the user's listing."""
+    _listings.listed()
+
+
+def has_listed(folder: str) -> bool:
+    return glances.has_listed(folder) or os.path.realpath(folder) in _listings.listed()
