@@ -1,7 +1,7 @@
 """A query that runs again above a write which has replaced its rows gets the answer that it first got."""
 
 import pickle
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from typing import TypeVar
 
 from drumline.data.logical.pinning import Pinned
@@ -33,7 +33,7 @@ def answer(session: Session, pinned: Pinned, action: object, work: Callable[[str
 
     if not in_worker() and not job_log_of(session).is_kept:
         return run()
-    reads = reads_of([files for _, files in listings_of(pinned)])
+    reads = reads_of([files for _, files in listings_of(pinned)], [pinned.plan])
     if not reads.folders:
         return run()
     caller, question = current_caller(), lasting_digest([action, request_form(pinned.plan)])
@@ -46,7 +46,7 @@ def answer(session: Session, pinned: Pinned, action: object, work: Callable[[str
     return result
 
 
-def check_read(session: Session, plans: Iterable[Plan]) -> None:
+def check_read(session: Session, plans: Collection[Plan]) -> None:
     """For a run's input, whose files are fixed."""
     files = [source.files() for source in fixed_sources(nodes_of(plans))]
-    ask(session, Ledger.check_read, current_caller(), reads_of(files))
+    ask(session, Ledger.check_read, current_caller(), reads_of(files, plans))

@@ -1,12 +1,16 @@
 """Reads of rows that a write has replaced, by code that runs again and has not come to that write."""
 
+import os
 from collections import Counter, deque
+from collections.abc import Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from drumline.data.io.leftovers import is_partition
 from drumline.data.io.receipts import is_within
 from drumline.data.reruns.callers import Caller, Reads
+from drumline.data.reruns.remote_reads import table_of
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import MOST_INPUTS, Earlier, Place, WriteNote
 from drumline.errors import ResumeError
@@ -32,7 +36,7 @@ class EarlyReads:
     def __init__(self, history: WriteHistory) -> None:
         self._history = history
         self.answers = {note.write: note.answers for _, note in history.log.notes(AnswersNote)}
-        self._new: deque[tuple[set[str], Answer]] = deque(maxlen=MOST_ANSWERS)  # With their folders.
+        self._new: deque[tuple[set[str], frozenset[str], Answer]] = deque(maxlen=MOST_ANSWERS)
         self._given = Counter[tuple[object, ...]]()
         self._read_early: set[str] = set()  # Writes whose rows were read before the program came to them.
         self._must_come_to: set[str] = set()  # Writes above which the program seemed to be.
@@ -59,19 +63,22 @@ class EarlyReads:
 
     def record(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
         inputs = set(self._history.forms_of(reads.inputs[:MOST_INPUTS]))
-        self._new.append((reads.folders, Answer(question, caller.place, inputs, pickled)))
+        self._new.append((reads.folders, reads.trees, Answer(question, caller.place, inputs, pickled)))
 
     def take_answers(self, folder: str) -> list[Answer]:
-        """Those that were read from the folder, as many as a note has room for."""
+        """Those that were read from the folder or its table, as many as a note has room for."""
         taken, room = [], MAX_CONTENT_BYTES - MOST_ANSWERS * 300
-        for entry in [each for each in self._new if any(is_within(read, folder) for read in each[0])]:
+        for entry in list(self._new):
+            if not (any(is_within(read, folder) for read in entry[0]) or _is_below(folder, entry[1])):
+                continue
             self._new.remove(entry)
-            room -= len((answer := entry[1]).pickled or b"") + 40 * len(answer.inputs)
+            room -= len((answer := entry[2]).pickled or b"") + 40 * len(answer.inputs)
             taken.append(answer if room >= 0 else replace(answer, inputs=set(), pickled=None))
         return taken
 
     def check(self, caller: Caller, reads: Reads) -> None:
         """Rows that are ahead are the right ones only if the program has skipped their write."""
+        self._read_early |= reads.held_early
         self.check_not_misread(None)
         ahead, place = [] if caller.step else self._history.writers_ahead(reads, caller), caller.place
         for each in ahead:
@@ -80,11 +87,30 @@ class EarlyReads:
             is_here = (each.note.place.keys, each.note.place.round) == (place.keys, place.round)
             if has_passed and is_here and each.note.kind != "compaction":
                 raise _gone(each.note.folder)
-        self.note_read(ahead)
+        if not caller.step:
+            self.note_read(caller, reads)
 
-    def note_read(self, ahead: list[Earlier]) -> None:
-        notes = (each.note for each in ahead)
-        self._read_early |= {note.tag for note in notes if note.replaces_rows and note.kind != "compaction"}
+    def note_read(self, caller: Caller, reads: Reads) -> None:
+        self._read_early |= self.writes_below(caller, reads) | reads.held_early
+
+    def writes_below(self, caller: Caller, reads: Reads) -> set[str]:
+        """The tags of those ahead that have replaced rows of these tables, or added a partition to them."""
+        notes = [each.note for each in self._writers(reads, caller) if each.note.kind != "compaction"]
+        own = {note.folder for note in notes}
+        tables = (
+            {table_of(e) for e in reads.folders - own if is_partition(os.path.basename(e))} if own else ()
+        )
+        return {e.tag for e in notes if e.replaces_rows or _is_below(e.folder, {*reads.trees, *tables})}
+
+    def _writers(self, reads: Reads, caller: Caller) -> list[Earlier]:
+        """Those ahead whose rows are read. Another job's later append has given them its own tag."""
+        history = self._history
+        found = history.writers_ahead(reads, caller)
+        if not caller.step and any(tag and tag not in history.notes for tag in reads.tags):
+            folders = reads.folders & history.tags.keys()
+            writes = (each for folder in folders for each in history.writes_to(folder, caller))
+            found += [e for e in writes if e.is_ahead and e.note.finished and e.note.kind == "rewrite"]
+        return found
 
     def check_not_misread(self, new: WriteNote | None) -> None:
         """The program has come to such a write after all if it passes over it, or makes it again."""
@@ -109,7 +135,7 @@ class EarlyReads:
     def _writes_ahead(self, reads: Reads, caller: Caller) -> list[Earlier]:
         """To the folders that are read, oldest first, after the last that the caller has come to."""
         history, found = self._history, []
-        folders = {each.note.folder for each in history.writers_ahead(reads, caller)}
+        folders = {each.note.folder for each in self._writers(reads, caller)}
         for folder in folders and folders | (reads.folders & history.tags.keys()):
             writes = history.writes_to(folder, caller)
             passed = (e for e in writes if not e.is_ahead and (e.note.starts_over or not caller.lineage))
@@ -118,13 +144,17 @@ class EarlyReads:
         return sorted(found, key=lambda each: each.number)
 
 
+def _is_below(folder: str, trees: Iterable[str]) -> bool:
+    return any(folder != tree and is_within(folder, tree) for tree in trees)
+
+
 def _where(question: str, place: Place) -> tuple[object, ...]:
     return question, place.keys, place.step, place.round
 
 
 def _gone(folder: str) -> ResumeError:
     return ResumeError(
-        f"this code is running again, and reads {folder} above a write that had replaced its rows. The rows "
-        "from before that write, or from between two writes, are gone, and no answer to this query was kept. "
-        "Put the query in a call of dl.once, or write each step to a folder of its own"
+        f"this code is running again, and reads {folder} above a write that had replaced its rows or added "
+        "them. The table is not as it was before that write, and no answer to this read was kept. Put the "
+        "query, or the call to train, in a call of dl.once, or write each step to a folder of its own"
     )

@@ -12,7 +12,7 @@ from drumline.data.io.receipts import receipt_at
 from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import PART, is_part, shortfalls, tag_in
 from drumline.data.logical.pinning import Pinned
-from drumline.data.reruns.callers import current_caller, listings_of, s3_of
+from drumline.data.reruns.callers import current_caller, listings_of, reads_of, s3_of
 from drumline.data.reruns.ledger import ledger_of
 from drumline.data.reruns.read_files import MOST_MARKS, ReadFiles
 from drumline.data.reruns.remote_reads import table_of
@@ -31,10 +31,10 @@ class HeldNote(Struct, frozen=True, tag="held rows 1"):
     read: ReadFiles
 
 
-def hold(session: Session, pinned: Pinned) -> None:
-    """Refuses a restart that would go on with what is left of the input."""
+def hold(session: Session, pinned: Pinned) -> set[str]:
+    """Refuses a restart that would go on with what is left of the input. Returns the rows' `held_early`."""
     if not (log := job_log_of(session)).is_kept:
-        return
+        return set()
     place, listings = current_caller().place, listings_of(pinned)
     files = [file for _, own in listings for file in own]
     earlier = (each for _, each in log.notes(HeldNote) if (each.place, each.last_end) == (place, last_end()))
@@ -50,6 +50,8 @@ def hold(session: Session, pinned: Pinned) -> None:
     lasting = (each for each in foreign if not fresh.is_new(each.path))
     if (read := ReadFiles.of(list(itertools.islice(lasting, MOST_MARKS)))).marks:
         log.note(_index_of(log, place.lines), HeldNote(place, log.new_index(), last_end(), read))
+    reads = reads_of([own for _, own in listings], [pinned.plan]) if log.earlier else None
+    return ledger_of(log).writes_below(current_caller(), reads) if reads else set()
 
 
 def _has_gone(read: ReadFiles, listed: list[File], s3: Storage | None) -> bool:

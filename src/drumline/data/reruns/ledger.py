@@ -1,6 +1,7 @@
 """The program's record of the job's writes. Workers reach it through `ask`, so all have the same rules."""
 
 import functools
+import itertools
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -16,6 +17,7 @@ from drumline.data.reruns.callers import Caller, InputFiles, Reads, current_call
 from drumline.data.reruns.description import digest_of, is_same_version
 from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
 from drumline.data.reruns.harm import Harm
+from drumline.data.reruns.later_changes import check_has_its_tables, check_nothing_came_after
 from drumline.data.reruns.read_files import ReadFiles
 from drumline.data.reruns.remote_reads import RemoteReads
 from drumline.data.reruns.resumed_writes import lost_steps_write
@@ -77,6 +79,9 @@ class Ledger:
         self._verdicts: dict[str, Verdict] = {}  # By tag, since a worker may ask twice.
         self._taken_over: dict[str, object] = {}  # By the tag of another job's write, who last came to it.
         self._step_reads: dict[tuple[int, int], tuple[object, set[str]]] = {}  # By run and rank.
+        self.programs_tags: set[str] = (
+            set()
+        )  # Of a program that is not submitted, whose writes have no notes.
         if log.is_kept:
             checks_at_end.add(self._reads.check_end)
 
@@ -168,6 +173,10 @@ class Ledger:
         with self._lock:
             self._reads.check(caller, reads)
 
+    def writes_below(self, caller: Caller, reads: Reads) -> set[str]:
+        with self._lock:
+            return self._reads.writes_below(caller, reads)
+
     def _decide(self, call: WriteCall) -> Verdict:
         history, caller, place = self._history, call.caller, call.caller.place
         forms = history.forms_of(call.other_files)
@@ -191,6 +200,8 @@ class Ledger:
             history.come_to(history.seen_by(caller, note.completes), caller)
         elif found := same_write(self._as_copy(note, now), now):
             check_leaves_nothing_out(found.note, note, now)
+            if note.kind == "rewrite":
+                check_has_its_tables(found.note, history)
             if self._log.is_unclaimed(found.number) and not note.rows:  # Rows from memory have been compared.
                 check_unread(found.number, note.folder)
             history.come_to(found, caller)
@@ -199,14 +210,19 @@ class Ledger:
         lost = [each for each in history.writes_to(note.folder, caller) if each.is_ahead]
         if found or (lost and self._is_only_for_its_result(caller, now)):
             return Verdict(True)
+        if call.reads.held_early and not note.completes:
+            self._reads.note_read(caller, Reads(set(), [], held_early=call.reads.held_early))
+            self._reads.check_not_misread(note)
         if note.kind == "rewrite":
             _check_receipts_not_lost(note, lost, call.receipts)
         Harm(history, caller, note, call.files, call.overwrite, call.scratch, call.s3).check(now.history)
+        if note.kind == "plain" and now.has_rows and not caller.step:
+            check_nothing_came_after(note, now)
         foreign = [e for e in call.files if not self.has_written(e.path)]
         listed = ReadFiles.beside(note.folder) if note.rows and not caller.step else None
         note = replace(note, read=ReadFiles.of(foreign), listed=listed)
         if note.kind != "compaction" and not caller.step and not note.completes:
-            self._reads.note_read(now.inputs_ahead)
+            self._reads.note_read(caller, call.reads)
         has_lost_steps = any(each.is_ahead and is_same_run(each.note.place, place) for each in now.history)
         starts_over = note.kind == "plain" or (note.kind == "rewrite" and has_lost_steps)
         history.begin(replace(note, starts_over=starts_over, content=content_of(note, now)), caller)
@@ -239,6 +255,9 @@ class Ledger:
     def _situation(self, call: WriteCall) -> Situation:
         history, caller, tags = self._history, call.caller, [each.write.tag for each in call.receipts]
         own = [history.seen_by(caller, tag) for tag in tags if tag in history.notes]
+        last_ones = list(
+            itertools.takewhile(lambda e: e in history.notes or e in self.programs_tags, tags[::-1])
+        )
         newest_foreign = max((at for at, tag in enumerate(tags) if tag not in history.notes), default=0)
 
         def are_functions_same(write: Earlier) -> bool:
@@ -263,6 +282,7 @@ class Ledger:
             are_functions_same=are_functions_same,
             origins=history.origins,
             replaced_tags={each.tag for each in set(call.reads.inputs) - set(call.other_files)},
+            before_programs=set(itertools.dropwhile(lambda tag: tag not in self.programs_tags, last_ones)),
         )
 
     def _is_only_for_its_result(self, caller: Caller, now: Situation) -> bool:

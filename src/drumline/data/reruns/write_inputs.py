@@ -33,6 +33,10 @@ def watching(log: JobLog, plan: Plan) -> Iterator[bytearray]:
     encoded += msgspec.msgpack.encode(_Used(began, watch.uses()))
 
 
+def inputs_in(encoded: bytes) -> dict[str, str]:
+    return msgspec.msgpack.decode(encoded, type=_Used).uses.inputs if encoded else {}
+
+
 def can_be_repeated(log: JobLog, index: int) -> bool:
     """Whether the job has made no append and no record of `once` from that call on."""
     appends = (call.index for call, note in log.notes(WriteNote) if note.kind == "rewrite")

@@ -115,6 +115,7 @@ class Situation(NamedTuple):
     are_functions_same: Callable[[Earlier], bool]  # Nothing that they used has changed.
     origins: Callable[[WriteNote], list[WriteNote]]  # It, and the writes that its rows come from by any way.
     replaced_tags: set[str]  # Of the files that it reads in its own folder.
+    before_programs: set[str]  # The tags of those that the unsubmitted program's own write has followed.
 
 
 def same_write(new: WriteNote, now: Situation) -> Earlier | None:
@@ -407,6 +408,8 @@ def _is_in_folder(earlier: Earlier, now: Situation) -> bool:
     """Whether the folder has its rows, or what the job's later writes have made of them."""
     if earlier.is_whole:
         return True
+    if earlier.note.tag in now.before_programs:
+        return now.is_intact
     later = now.history[(at := now.history.index(earlier)) + 1 :]
     if not later or at < now.last_foreign or _overtakers(earlier, now):
         return False

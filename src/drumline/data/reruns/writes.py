@@ -73,6 +73,7 @@ def write_once(
     publish.prepare(session, folder, overwrite)
     if not log.is_kept and not in_worker():  # Such a program is never started again, but its tasks may be.
         own = ledger_of(log).own_tags(each.write.tag for each in folder.receipts)
+        ledger_of(log).programs_tags.add(tag)
         pinned = pin(plan)
         if parent_job():
             childrens_writes.begin(session, folder, tag, _rows_of(plan), [*_files_of(pinned)], s3_of(pinned))
@@ -90,7 +91,8 @@ def write_once(
     unopened = is_unopened(note.folder) or (caller.had_raised and _is_unread(folder))
     others = [[file for file in own if not folder.replaces(file.path)] for own in sources]
     outside = list(chain(*others))
-    reads, whole, forms = reads_of(sources), folder.whole_writes(), arrivals.file_forms(outside)
+    reads, whole = reads_of(sources, [pinned.plan]), folder.whole_writes()
+    forms = arrivals.file_forms(outside)
     note = replace(note, newest_ns=max((file.modified_ns for file in outside), default=0))
     brought = ""
     warn_of_new_values(log, "write_parquet", name, [plan])

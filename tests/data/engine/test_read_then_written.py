@@ -1,0 +1,148 @@
+"""A restart does not take what the program wrote further down, or another job since, for its own input."""
+
+import polars as pl
+import pytest
+
+from tests.data.engine.test_backfills import arrive, rows_in
+from tests.data.engine.test_open_restart_bugs import is_refused, seen
+from tests.data.engine.test_stopped_programs import run
+
+HELPERS = """import shutil, subprocess
+def another_job_appends(name):
+    rows = "dl.concat([dl.read_parquet(at), dl.range(1).select(v=pl.col('id') + 9)])"
+    code = f"import drumline as dl, polars as pl; at = '{HERE / name}'; {rows}"
+    code += ".write_parquet(at, overwrite=True)"
+    if is_first("appended"):
+        subprocess.run([sys.executable, "-c", code], check=True, env=WITHOUT_JOB)
+
+WITHOUT_JOB = {name: value for name, value in os.environ.items() if name != "DRUMLINE_JOB"}
+
+def total(gang):
+    gang.track(w=(w := np.zeros(1)))
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            w += batch["v"]
+    return w.item()
+"""
+NEW_DAY = 'write(read("in"), "days/day=3")'
+
+
+@pytest.fixture
+def restart(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1])
+    for folder, value in ("out", 5), ("days/day=1", 10), ("plain/monday", 10):
+        pl.DataFrame({"v": [value]}).write_parquet(tmp_path / folder / "old.parquet", mkdir=True)
+    return lambda above, below="": run(
+        shared_cluster, tmp_path, f"{HELPERS}{above}\npoint('lost')\n{below}", "loss", "lost"
+    )
+
+
+@pytest.mark.parametrize(
+    "source, new", [("days", "days/day=3"), ("plain/*/*.parquet", "plain/tuesday")], ids=["hive", "plain"]
+)
+def test_a_query_above_a_new_partition_keeps_its_answer(restart, tmp_path, source, new):
+    above = f"""seen["known"] = known = values("{source}")
+write(read("in").filter(~c("v").is_in(known)), "{new}")"""
+    job = restart(above, f'seen["all"] = values("{source}")')
+    assert not job.returncode and seen(tmp_path) == {"known": [10], "all": [1, 10]}, job.output
+
+
+@pytest.mark.parametrize(
+    "above, below",
+    [
+        (f'dl.train(total, read("days"), workers=1); {NEW_DAY}', ""),
+        (f'[*read("days").iter_batches()]; {NEW_DAY}', ""),
+        ('old = read("out").materialize(); write(read("in"), "out")', 'write(old, "archive")'),
+        (
+            'new = read("in").join(read("out"), on="v", how="anti").materialize(); append(new, "out")',
+            "new.count()",
+        ),
+        (
+            'dl.train(total, read("out"), workers=1); append(read("in"), "out"); another_job_appends("out")',
+            "",
+        ),
+    ],
+    ids=["a run", "batches", "held above an overwrite", "held above an append", "under another job's append"],
+)
+def test_rows_from_further_down_are_refused(restart, above, below):
+    assert "above a write" in (job := restart(above, below)).output and is_refused(job), job.output
+
+
+def test_a_query_keeps_its_answer_under_another_jobs_append(restart, tmp_path):
+    job = restart('seen["old"] = values("out"); append(read("in"), "out"); another_job_appends("out")')
+    assert not job.returncode and seen(tmp_path) == {"old": [5]}, job.output
+    assert rows_in(tmp_path) == [1, 5, 9]
+
+
+def test_an_overwrite_is_not_made_again_over_another_jobs_append(restart, tmp_path):
+    job = restart('write(read("in"), "out"); another_job_appends("out")')
+    assert is_refused(job) and rows_in(tmp_path) == [1, 9], job.output
+
+
+def test_nor_is_a_tasks_over_its_programs_append(shared_cluster, tmp_path):
+    program = f"""import drumline as dl, os, pathlib, time
+top = pathlib.Path("{tmp_path}")
+
+def task():
+    dl.range(2).select(v="id").write_parquet(top / "out", overwrite=True)
+    if not (top / "written").exists():
+        (top / "written").touch()
+        while not (top / "appended").exists():
+            time.sleep(0.02)
+        os._exit(1)
+
+ref = dl.remote(task).remote()
+while not (top / "written").exists():
+    time.sleep(0.02)
+rows = dl.concat([dl.read_parquet(top / "out"), dl.range(1).select(v="id")])
+rows.write_parquet(top / "out", overwrite=True)
+(top / "appended").touch(), dl.get(ref)
+"""
+    shared_cluster.run(program)
+    assert rows_in(tmp_path) == [0, 0, 1]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    ['read("in").with_columns(c("v") * factor())', 'read("in").map_batches(lambda rows: rows * factor())'],
+    ids=["by the program", "by a function"],
+)
+def test_an_overwrite_is_not_made_again_from_a_file_that_was_saved_below_it(restart, tmp_path, rows):
+    (tmp_path / "factor").write_text("2")
+    above = f"""factor = lambda: int((HERE / "factor").read_text())
+write({rows}, "out"), (HERE / "factor").write_text("3")"""
+    assert is_refused(job := restart(above)) and rows_in(tmp_path) == [2], job.output
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_an_append_is_kept_only_with_the_table_that_its_function_read(restart, tmp_path, has_grown):
+    above = f"""if not is_first("began") and {has_grown}:
+    shutil.copy(*HERE.glob("in/*"), HERE / "in/b.parquet")
+write(read("in"), "side")
+look_up = lambda _: pl.read_parquet(HERE / "side/*.parquet").sum()
+append(dl.range(1).map_batches(look_up, schema=dict(v=pl.Int64)), "out")"""
+    job = restart(above)
+    assert bool(is_refused(job)) == bool(job.returncode) == has_grown, job.output
+    assert rows_in(tmp_path) == [1, 5]
+
+
+SOUND = {
+    "a partition that is skipped": f'(HERE / "days/day=3").exists() or {NEW_DAY}; seen["v"] = values("days")',
+    "a count after each partition": """for day in 3, 4:
+    write(read("in").with_columns(c("v") * (day - 3)), f"days/day={day}")
+    seen.setdefault("v", []).append(read("days").count())
+assert seen["v"] == [2, 3]
+seen["v"] = values("days")[1:]""",
+    "held rows for their own table": """rows = dl.concat([read("in"), read("plain/monday")]).materialize()
+write(rows, "plain/monday"); seen["v"] = values("plain/monday")""",
+    "the next missing day": """while (day := read("days").select(c("day").max()).collect().item() + 1) < 4:
+    write(read("in").with_columns(c("v") * (day - 2)), f"days/day={day}"), day == 2 and point("lost")
+seen["v"] = values("days")[1:]""",
+    "a summary above a new partition": f"""write(read("days").select("v"), "summary"); {NEW_DAY}
+seen["v"] = values("in") + values("summary")""",
+}
+
+
+@pytest.mark.parametrize("program", SOUND.values(), ids=SOUND)
+def test_a_sound_night_goes_on(restart, tmp_path, program):
+    assert not (job := restart(program)).returncode and seen(tmp_path) == {"v": [1, 10]}, job.output
