@@ -7,7 +7,7 @@ import filecmp
 import functools
 import os
 import threading
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
@@ -36,6 +36,7 @@ from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.session import Session
 
 MOST_QUERIES = 256  # The newest are kept.
+_MOST_FOLDERS, _FOLDERS_OF_A_SOURCE = 256, 32  # The newest, and the last by name.
 COMPARED_BYTES = 4 << 30  # Of rows that were staged under a scratch name. The program reads them alone.
 
 
@@ -55,6 +56,7 @@ class QueriesNote(Struct, frozen=True, tag="queries 1"):
     queries: list[KeptQuery] = []
     marks: dict[str, bytes] = {}  # By the digest of a listing.
     writes: list[str] = []  # The tags of the job's writes whose files the run reads.
+    folders: list[str] = []  # Some of the local ones that the queries read. Release 0.6.0 had none.
 
 
 class Queries:
@@ -67,6 +69,7 @@ class Queries:
         inherit(each.text for each in readings if each.seconds == FRESH)
         self._repeats: Counter[tuple[object, ...]] = Counter()
         self._made: dict[tuple[object, ...], KeptQuery] = {}  # Oldest first.
+        self._folders = deque[str](maxlen=_MOST_FOLDERS)
         self._marks = {digest: marks for note in self._kept for digest, marks in note.marks.items()}
 
     def settle(self, plan: Plan) -> Plan:
@@ -99,11 +102,14 @@ class Queries:
         now, sources = _described(plan), fixed_sources(walk(plan))
         if not sources:
             return
+        folders = set[str]()
         for source in (each for each in sources if each.storage.is_local and each.files()):
             note_source(source.files()[0].path)
+            folders.update(sorted({os.path.dirname(e.path) for e in source.files()})[-_FOLDERS_OF_A_SOURCE:])
         listings = [(each.digest, _timed_paths(each)) for each in sources]
         query = KeptQuery(now.digest + now.unstable, now.readings, now.interval, {}, listings)
         with self._lock:
+            self._folders += folders.difference(self._folders)
             self._marks |= {each.digest: each.marks() for each in sources if each.digest not in self._marks}
             before = self._made.pop(_key(query), None)
             self._made[_key(query)] = replace(query, count=before.count + 1 if before else 1)
@@ -122,8 +128,9 @@ class Queries:
 
     def note_for(self, run: int, writes: list[str]) -> QueriesNote:
         """The newest queries that fit. Without its marks, a listing is found again only if no file came."""
-        note, room = QueriesNote(run, writes=writes), MAX_CONTENT_BYTES
         with self._lock:
+            note = QueriesNote(run, writes=writes, folders=[e for e in self._folders if e.isprintable()])
+            room = MAX_CONTENT_BYTES - len(repr(note.folders))
             for query in reversed(self._made.values()):
                 if (size := len(repr(query))) <= room:
                     note.queries.append(query)

@@ -11,22 +11,13 @@ from typing import Any
 from msgspec import Struct
 
 from drumline.runtime.connecting import connect
-from drumline.runtime.reruns import file_events, files, glances
+from drumline.runtime.reruns import file_events, glances
 from drumline.runtime.reruns.job_log import job_log_of
 
-MOST_FOLDERS = 1024
 
-
-class _Read(Struct, frozen=True, array_like=True):
-    folders: list[str]
-
-
-class _Write(Struct, frozen=True, tag="write 2"):
-    read: _Read | None = None
-
-
-class _Call(Struct, frozen=True, tag="call 1"):
-    sources: list[str] = []
+class _Queries(Struct, frozen=True, tag="queries 1"):
+    run: int
+    folders: list[str] = []
 
 
 class _Listings:
@@ -77,13 +68,10 @@ def watch_input_folders() -> None:
     if not int(os.environ.get("DRUMLINE_ATTEMPT", 0)):
         return
     with connect() as session:
-        if not (log := job_log_of(session)).unfinished:
-            return
-    read = {os.path.dirname(files.path_of(name)) for _, call in log.notes(_Call) for name in call.sources}
-    read |= {each for _, write in log.notes(_Write) if write.read for each in write.read.folders}
+        log = job_log_of(session)
+    read = {each for _, note in log.notes(_Queries) if note.run in log.unfinished for each in note.folders}
     # A new partition shows in the folder above.
-    paths = {str(above) for each in read if os.path.isabs(each) for above in PurePath(each, "_").parents}
-    for folder in {os.path.realpath(each) for each in sorted(paths, key=len)[:MOST_FOLDERS]}:
+    for folder in {os.path.realpath(above) for each in read for above in PurePath(each, "_").parents}:
         _listings.watch(folder)
     if _listings.folders:
         sys.addaudithook(_listings.on_event)
