@@ -141,3 +141,8 @@ def test_the_notes_of_children_and_of_held_rows_open_whole():
     stored = Path(__file__).with_name("job-notes-0.7-children.bin").read_bytes()
     kinds = tuple[ChildNote, OnceNote, RemoteReadNote, HeldNote, places.Place, JobRecord]
     assert msgspec.msgpack.decode(stored, type=kinds) == CHILDRENS_NOTES
+
+
+def test_the_folders_of_an_unfinished_runs_queries_open_whole():
+    stored = Path(__file__).with_name("job-notes-0.7-folders.bin").read_bytes()
+    assert msgspec.msgpack.decode(stored, type=QueriesNote) == QueriesNote(5, folders=["/in"])

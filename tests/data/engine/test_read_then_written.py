@@ -146,3 +146,26 @@ seen["v"] = values("in") + values("summary")""",
 @pytest.mark.parametrize("program", SOUND.values(), ids=SOUND)
 def test_a_sound_night_goes_on(restart, tmp_path, program):
     assert not (job := restart(program)).returncode and seen(tmp_path) == {"v": [1, 10]}, job.output
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_retry_follows_a_file_only_if_its_first_try_did_not_save_it(shared_cluster, tmp_path, is_mended):
+    arrive(tmp_path, a=[1, 2]), (mark := tmp_path / "mark").write_text("0")
+    program = f"""write(read("in").filter(c("v") > int((HERE / "mark").read_text())), "out")
+{is_mended} or (HERE / "mark").write_text("1")
+is_first("tried") and sys.exit(4)
+"""
+    assert run(shared_cluster, tmp_path, program, "retry", "").returncode == 4
+    is_mended and mark.write_text("1")
+    job = run(shared_cluster, tmp_path, program, "retry", "")
+    assert bool(is_refused(job)) != is_mended and rows_in(tmp_path) == [1, 2][is_mended:], job.output
+
+
+def test_a_listing_does_not_let_a_retry_replace_rows_from_memory(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1])
+    program = """is_first("began") or pl.DataFrame(dict(v=[2])).write_parquet(HERE / "in/b.parquet")
+new = [each for each in HERE.glob("in/*") if is_first(f"marked {each.name}")]
+write(dl.from_polars(pl.read_parquet(new)), "out"), point("written")
+"""
+    job = run(shared_cluster, tmp_path, program, "retry", "written")
+    assert is_refused(job) and rows_in(tmp_path) == [1], job.output

@@ -171,9 +171,9 @@ class Harm:
         if old.rows and not self._brings_rows_of(old):
             if not may_be_mended:
                 return "memory"
-            if old.listed and old.listed.fate(()) == "gone":
+            if (listed := old.listed and old.listed.fate(())) == "gone":
                 return "memory, and a file that the program had listed has gone"
-            if not (is_edited or (old.listed and old.listed.marks)):
+            if not (is_edited or listed == "changed"):
                 return "memory"
         if old.outside <= self._outside and (old.kind == "plain" or old.read is None):
             return ""

@@ -9,26 +9,27 @@ from drumline.data.reruns.write_inputs import inputs_in
 from drumline.data.reruns.write_rules import Situation, WriteNote
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import clock, files, fresh, glances
+from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.retries import last_end
+from drumline.runtime.reruns.tries import end_after
+from drumline.runtime.reruns.uses import is_sent
 
 _ADVICE = "Nothing was written. Put the write in dl.once. To go on now, take it out of the script, and retry"
 
 
-def check_nothing_came_after(new: WriteNote, now: Situation) -> None:
-    """For an overwrite that is to be made again. A retry is the user's own word for that."""
+def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog) -> None:
+    """For an overwrite that is to be made again."""
     for at, each in enumerate(now.history):
         old = each.note
-        if (
-            not each.is_ahead
-            or (old.folder, old.place) != (new.folder, new.place)
-            or not now.is_on_course(each)
-        ):
+        if not each.is_ahead or (old.folder, old.place) != (new.folder, new.place):
             continue
-        if at < now.last_foreign:
+        if at < now.last_foreign and now.is_on_course(each):  # A retry may be meant to mend that table.
             raise ResumeError(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"
             )
-        if each.is_whole and not each.is_of_caller and (name := _saved_below(old, new)):
+        is_explained = each.is_of_caller or old.above != new.above or log.has_begun_run
+        if each.is_whole and not is_explained and (name := _saved_below(old, new, log)):
             raise ResumeError(
                 f"write_parquet: the program was started again, and {name} has changed since this call wrote "
                 f"{new.folder}. The program may have saved it below the write, and would now give other "
@@ -36,12 +37,15 @@ def check_nothing_came_after(new: WriteNote, now: Situation) -> None:
             )
 
 
-def _saved_below(old: WriteNote, new: WriteNote) -> str:
-    """A file that may make the new write differ, and that changed between the old one and this attempt."""
+def _saved_below(old: WriteNote, new: WriteNote, log: JobLog) -> str:
+    """A file that may make the new write differ, and that changed after the old one while its try lasted."""
     read = files.changed({name: each for name, each in inputs_in(old.uses).items() if "*" not in name})
     read += glances.read_files() if old.exact and old.exact != new.exact else []
-    began_at = clock.of_host(fresh.began_at())
-    return next((name for name in read if old.interval.end <= files.changed_at(name) < began_at), "")
+    written_at = old.interval.end
+    until = end_after(log, written_at).at if written_at < last_end() else clock.of_host(fresh.began_at())
+    return next(
+        (name for name in read if written_at <= files.changed_at(name) < until and not is_sent(name)), ""
+    )
 
 
 def check_has_its_tables(old: WriteNote, history: WriteHistory) -> None:
