@@ -10,6 +10,6 @@
 
 **Cost.** A program that only prints the table above its rewrite is refused too. What it did with the rows before it came to the write is not undone.
 
-**Still open.** Reads by a task or a child process, since the kernel names no other process to an unprivileged watcher. Reads on S3 or without `fanotify`, reads above a write that a task or a gang made, and another library's own write, which leaves no receipt.
+**Still open.** Reads by a task. [Those of a child process](child-read-a-rewritten-table.md) are refused. Reads on S3 or without `fanotify`, reads above a write that a task or a gang made, and another library's own write, which leaves no receipt.
 
 **Test.** `tests/data/engine/test_early_opens.py`, where the task is an expected failure.

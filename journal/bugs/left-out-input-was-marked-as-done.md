@@ -9,8 +9,12 @@ program reported it as done.
 
 **Fix.** An append never leaves input out. It is refused, so a program that appends from a growing folder and then trains needs its listing in `dl.once`.
 
-**Still open.** An overwrite above the run, and the run itself, still leave such a file out. Refusing every write was built (2662f2ab), and let the watch
-for marks go. It was undone, since it refused the plainest night, which stages a growing folder and trains on that, after any loss of its machine. And it
-left the run's own input open, which the main job needs. To see native listings was not tried, and would not cover S3.
+An overwrite above the run, and the run itself, still leave a file out, but the program's native listings are now seen. The run's note names the folders that
+its queries read, and a later attempt asks `fanotify` for their opens. Python announces each of its own, so any further one is native. Taking the folders
+from the notes of writes and calls was tried first, and missed the run's own input. It costs a refusal for a program that scans its growing input with Polars.
 
-**Test.** `test_no_append_above_an_unfinished_run_leaves_a_new_file_out`. `test_input_that_native_code_has_listed_is_not_left_out_of_an_overwrite` is expected to fail.
+**Still open.** A listing in a task, or on S3 by native code, and another program's marks. Refusing every write was built (2662f2ab), and let the watch
+for marks go. It was undone, since it refused the plainest night, which stages a growing folder and trains on that, after any loss of its machine. And it
+left the run's own input open, which the main job needs.
+
+**Test.** `test_no_append_above_an_unfinished_run_leaves_a_new_file_out` and `tests/data/engine/test_native_listings.py`. `test_input_that_a_task_has_listed_is_not_left_out_of_an_overwrite` is expected to fail.

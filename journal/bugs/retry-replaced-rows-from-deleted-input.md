@@ -8,7 +8,7 @@
 
 **Fix.** A note has a sample of the files in the folders that the program had listed, and the write is refused if one has gone. It costs a refusal when such a file had nothing to do with the rows. The sample first passed over files that came after the program's start, which an independent check (a model) showed to lose rows too.
 
-A listing by native code or on S3 is not seen, nor is a file in the middle of a long folder. So a retry now replaces rows from memory only if something explains the others: an edit above the write, a new run, or a listing in Python whose sampled files are still there. Asking for a changed file was tried, and refused a sum over a folder that had grown. That costs a refusal when an unedited retry fetches other rows from a server.
+A listing by native code or on S3 is not seen, nor is a file in the middle of a long folder. So a retry now replaces rows from memory only if something explains the others: an edit above the write, a new run, or a listed file that has changed. That costs [a refusal](unedited-retry-refused-rows-from-memory.md) when an unedited retry fetches other rows from a server, or sums a folder that has grown.
 
 **Still open.** In those cases the retry still replaces rows whose input went unseen, or which a server has read from that table. To refuse it would stop every mended retry from publishing its scores, which the rules allow.
 

@@ -19,5 +19,5 @@ Other `while` loops still get the first answer. The count of `enumerate` and thi
 
 A counter starts again at 0, so a function that found its round by listing the program's marks still got the first round's run. In a loop that only
 counts, a finished run is now refused if a name that it listed or tested for has come or gone, other than by a later run. That also refuses a program
-which saves into a folder that the function lists, unless its rounds have had different names. The test is `test_a_round_does_not_get_the_run_of_one_that_a_mark_has_skipped`.
+which saves into a folder that the function lists, unless it is [a sweep with names](named-round-got-an-earlier-rounds-run.md). The test is `test_a_round_does_not_get_the_run_of_one_that_a_mark_has_skipped`.
 A function that asks a server for its round still gets the first run. To refuse that would refuse each sweep that reports to a tracker, and was not built.

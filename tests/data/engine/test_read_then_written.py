@@ -6,6 +6,7 @@ import pytest
 from tests.data.engine.test_backfills import arrive, rows_in
 from tests.data.engine.test_open_restart_bugs import is_refused, seen
 from tests.data.engine.test_stopped_programs import run
+from tests.training.test_rerun_gaps import open_bug
 
 HELPERS = """import shutil, subprocess
 def another_job_appends(name):
@@ -32,8 +33,8 @@ def restart(shared_cluster, tmp_path):
     arrive(tmp_path, a=[1])
     for folder, value in ("out", 5), ("days/day=1", 10), ("plain/monday", 10):
         pl.DataFrame({"v": [value]}).write_parquet(tmp_path / folder / "old.parquet", mkdir=True)
-    return lambda above, below="": run(
-        shared_cluster, tmp_path, f"{HELPERS}{above}\npoint('lost')\n{below}", "loss", "lost"
+    return lambda above, below="", way="loss": run(
+        shared_cluster, tmp_path, f"{HELPERS}{above}\npoint('lost')\n{below}", way, "lost"
     )
 
 
@@ -68,14 +69,21 @@ def test_rows_from_further_down_are_refused(restart, above, below):
     assert "above a write" in (job := restart(above, below)).output and is_refused(job), job.output
 
 
+@open_bug("the run's files are gone")
+def test_a_run_is_kept_above_an_append_to_its_table(restart):
+    job = restart('dl.train(total, read("out"), workers=1); append(read("in"), "out")')
+    assert not job.returncode, job.output
+
+
 def test_a_query_keeps_its_answer_under_another_jobs_append(restart, tmp_path):
     job = restart('seen["old"] = values("out"); append(read("in"), "out"); another_job_appends("out")')
     assert not job.returncode and seen(tmp_path) == {"old": [5]}, job.output
     assert rows_in(tmp_path) == [1, 5, 9]
 
 
-def test_an_overwrite_is_not_made_again_over_another_jobs_append(restart, tmp_path):
-    job = restart('write(read("in"), "out"); another_job_appends("out")')
+@pytest.mark.parametrize("way", ["loss", pytest.param("retry", marks=open_bug("it may be meant to mend it"))])
+def test_an_overwrite_is_not_made_again_over_another_jobs_append(restart, tmp_path, way):
+    job = restart('write(read("in"), "out"); another_job_appends("out")', way=way)
     assert is_refused(job) and rows_in(tmp_path) == [1, 9], job.output
 
 
@@ -114,6 +122,16 @@ write({rows}, "out"), (HERE / "factor").write_text("3")"""
     assert is_refused(job := restart(above)) and rows_in(tmp_path) == [2], job.output
 
 
+@open_bug("the write might as well have taken its window from the clock")
+def test_nor_from_a_watermark_in_a_database(restart, tmp_path):
+    above = """import sqlite3
+marks = sqlite3.connect(HERE / "db", isolation_level=None)
+[mark] = marks.execute("pragma user_version").fetchone()
+write(read("in").filter(c("v") > mark), "out"), marks.execute("pragma user_version = 1")"""
+    restart(above)
+    assert rows_in(tmp_path) == [1]
+
+
 @pytest.mark.parametrize("has_grown", [False, True])
 def test_an_append_is_kept_only_with_the_table_that_its_function_read(restart, tmp_path, has_grown):
     above = f"""if not is_first("began") and {has_grown}:
@@ -124,6 +142,14 @@ append(dl.range(1).map_batches(look_up, schema=dict(v=pl.Int64)), "out")"""
     job = restart(above)
     assert bool(is_refused(job)) == bool(job.returncode) == has_grown, job.output
     assert rows_in(tmp_path) == [1, 5]
+
+
+@open_bug("a file that is made anew may differ only in a time")
+def test_or_with_the_file(restart, tmp_path):
+    above = """(HERE / "rate").write_text("1" if is_first("began") else "2")
+rate = lambda _: pl.DataFrame(dict(v=[int((HERE / "rate").read_text())]))
+append(dl.range(1).map_batches(rate, schema=dict(v=pl.Int64)), "out")"""
+    assert is_refused(restart(above)) or rows_in(tmp_path) == [2, 5]
 
 
 SOUND = {

@@ -1,0 +1,11 @@
+# `materialize()` got the rows of a write further down
+
+**Found by** an independent check (a model). Release 0.6.0 has it too.
+
+**How it showed.** A program held a table's old rows, replaced the table and archived them. After a restart the archive had the new rows, with exit code 0.
+
+**Cause.** Queries and runs were checked when they read. By the time that held rows were used, the program had passed the write.
+
+**Fix.** Held rows remember which writes were ahead when they were made, and a query, a write or a run that really uses them is checked as if it read then. Refusing at `materialize()` would stop the common program that holds rows only to write them over their own table. The old rows are gone either way.
+
+**Test.** `test_rows_from_further_down_are_refused`, and `test_a_sound_night_goes_on`.
