@@ -159,7 +159,8 @@ SOUND = {
     seen.setdefault("v", []).append(read("days").count())
 assert seen["v"] == [2, 3]
 seen["v"] = values("days")[1:]""",
-    "held rows for their own table": """rows = dl.concat([read("in"), read("plain/monday")]).materialize()
+    "held rows for their own table": """os.system("true")
+rows = dl.concat([read("in"), read("plain/monday")]).materialize()
 write(rows, "plain/monday"); seen["v"] = values("plain/monday")""",
     "the next missing day": """while (day := read("days").select(c("day").max()).collect().item() + 1) < 4:
     write(read("in").with_columns(c("v") * (day - 2)), f"days/day={day}"), day == 2 and point("lost")

@@ -14,6 +14,7 @@ from drumline.data.reruns.remote_reads import table_of
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import MOST_INPUTS, Earlier, Place, WriteNote
 from drumline.errors import ResumeError
+from drumline.runtime.reruns.early_opens import expect_workers
 from drumline.runtime.reruns.job_log import MAX_CONTENT_BYTES
 
 MOST_ANSWERS = 1000  # The newest are kept, of those whose rows no write has replaced yet.
@@ -94,8 +95,11 @@ class EarlyReads:
         self._read_early |= self.writes_below(caller, reads) | reads.held_early
 
     def writes_below(self, caller: Caller, reads: Reads) -> set[str]:
-        """The tags of those ahead that have replaced rows of these tables, or added a partition to them."""
-        notes = [each.note for each in self._writers(reads, caller) if each.note.kind != "compaction"]
+        """For rows that will be read: the writes ahead that replaced rows of their tables, or added some."""
+        writers = self._writers(reads, caller)
+        for each in writers:
+            expect_workers(each.number)
+        notes = [each.note for each in writers if each.note.kind != "compaction"]
         own = {note.folder for note in notes}
         tables = (
             {table_of(e) for e in reads.folders - own if is_partition(os.path.basename(e))} if own else ()

@@ -38,12 +38,15 @@ class _Opens:
         self._own = Counter[str]()  # Opens whose events are yet to be taken.
         self._opened: set[int] = set()
         self.opened_by_others: set[int] = set()
+        self.paths: dict[
+            int, Path
+        ] = {}  # One of each write's, unless Drumline's workers have had to read it.
         os.register_at_fork(after_in_child=self.writes.clear)
 
     def watch(self, index: int, write: _Write) -> None:
         for path in itertools.islice(Path(write.folder).rglob(f"*{write.tag}.parquet"), MOST_FILES):
             if self._events.watch(path.name, str(path)):
-                self.writes[path.name] = index
+                self.writes[path.name], self.paths[index] = index, path
 
     def on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
         if event != "open" or isinstance(arguments[0], int):
@@ -86,11 +89,22 @@ def part_opens() -> None:
     _opens.opened()
 
 
+def expect_workers(index: int) -> None:
+    """They are about to read the files of that write."""
+    _opens.paths.pop(index, None)
+
+
+def _may_be_read_by_a_child(index: int) -> bool:
+    """The kernel names no other process. If the files have been replaced, their receipts decide."""
+    path = _opens.paths.get(index)
+    return bool(index in _opens.opened_by_others and path and path.exists() and own_marks.has_started_child())
+
+
 def check_unread(index: int, folder: str) -> None:
     """Before the write of that index is passed over."""
     if index in _opens.opened():
         reader = "has read"
-    elif index in _opens.opened_by_others and own_marks.has_started_child():  # The kernel names no other.
+    elif _may_be_read_by_a_child(index):
         reader = "a child process of it seems to have read"
     else:
         return
