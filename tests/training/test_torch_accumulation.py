@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.util
+from functools import partial
 
 import pytest
 
@@ -313,3 +314,44 @@ def test_a_mean_that_the_loop_makes_in_grad(way, mean, width):
         return (weight.grad - torch.cat(parts).mean(0)).abs().max().item()
 
     assert dl.train(fit, dl.range(21), workers=2, shuffle=False).values[0] < 1e-5
+
+
+def by_row(gang, way, use):
+    """How far the gang's gradient is from one process's, if `autograd.grad` gives one for each row."""
+    import torch
+
+    from drumline.torch import average_gradients
+
+    model, rows, batches = torch.nn.ParameterList([weight := torch.nn.Parameter(torch.ones(6))]), 0, []
+    weight.grad = torch.zeros(6)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(4):
+            x = (torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, 7)).sin()
+            losses, rows = x @ weight, rows + len(x)
+            grad = partial(torch.autograd.grad, losses, weight, retain_graph=True)
+            eye = torch.eye(len(x))
+            [each] = torch.vmap(grad)(eye) if way == "vmap" else grad(eye, is_grads_batched=True)
+            if use == "looked at":
+                losses.mean().backward()
+            elif use == "clipped":
+                weight.grad += each.clamp(-0.5, 0.5).sum(0)
+            else:
+                weight.grad += each.mean(0)
+            batches.append(torch.cat(gang.all_gather(x)))
+            del losses, grad
+    weight.grad /= rows if use == "clipped" else 1
+    average_gradients(gang, model)
+    wanted = (
+        torch.cat(batches).clamp(-0.5, 0.5).mean(0) if use == "clipped" else sum(x.mean(0) for x in batches)
+    )
+    return (weight.grad - wanted).abs().max().item()
+
+
+@pytest.mark.parametrize("way", ["vmap", "batched"])
+@pytest.mark.parametrize(
+    "use", ["looked at", "clipped", misweighed("added", reason="they count by the rank's rows")]
+)
+def test_gradients_for_each_row(way, use):
+    assert (
+        dl.train(lambda gang: by_row(gang, way, use), dl.range(21), workers=2, shuffle=False).values[0] < 1e-5
+    )
