@@ -13,6 +13,7 @@ from weakref import WeakValueDictionary
 
 import torch
 from torch import Tensor
+from torch._C._functorch import is_functorch_wrapped_tensor
 from torch._compile import _disable_dynamo
 from torch.optim.optimizer import Optimizer, register_optimizer_step_post_hook
 
@@ -162,6 +163,7 @@ def _is_plain(parameter: Any, result: Any) -> bool:
     return (
         type(parameter) is torch.nn.Parameter
         and type(result) is Tensor
+        and not is_functorch_wrapped_tensor(result)  # Under `vmap`, it must not outlast the call.
         and parameter.is_floating_point()
         and (result.layout, result.shape) == (torch.strided, parameter.shape)
     )
