@@ -1,6 +1,6 @@
 # A restarted loop wrote a bare `mmap` from its beginning again
 
-**Found by** an independent check (a model).
+**Found by** two independent checks (models).
 
 **How it showed.** A loop called `cells.write(record)` in each step. After a restart, steps 11 to 20 overwrote the records of steps 1 to 10, with exit code 0.
 
