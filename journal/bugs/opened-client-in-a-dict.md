@@ -20,4 +20,4 @@ Each was built, and run with a sound program and with a twin that is refused tod
 | A listed number may be read as imported | A `once` function sets it | 5 | 0 |
 | A decorator's flag arrives unset | The program had called the set-up with another argument | "chosen" | "default" |
 
-The first could borrow the test that modules have for [other arguments](worker-opened-the-default-database.md). That was not built: the test has open silent bugs, which the script would get in place of a refusal. A `sessionmaker` was not tried.
+The first could borrow the test that modules have for [other arguments](worker-opened-the-default-database.md). That was not built: the test has open silent bugs, which the script would get in place of a refusal. A `sessionmaker` was not tried. `tests/runtime/test_open_set_ups.py` and `test_lazy_clients.py` have the expected failures.

@@ -65,6 +65,12 @@ def test_a_worker_may_read_its_own_counter(shared_cluster):
     assert answer(shared_cluster, module, "m.CALLS, m.VERBOSE = 2, True", "m.CALLS") == "0\n"
 
 
+@open_bug("nothing shows whether the task needs what the set-up did")
+def test_a_task_may_pass_a_set_up_that_it_does_not_need(shared_cluster):
+    module = ONCE + "@once\ndef up(): mimetypes.add_type('2', '.trip')"
+    assert answer(shared_cluster, module, "m.up()", "m.up() or 2") == "2\n"
+
+
 @open_bug("a worker has no import of the script that could tell it the variable's first value")
 def test_a_worker_opens_the_scripts_own_lazy_connection(shared_cluster):
     program = """
