@@ -10,4 +10,4 @@
 
 **Test.** `tests/data/test_open_table_bugs.py`: `test_a_table_that_has_lost_a_partitions_folder_is_refused`, an expected failure.
 
-An independent check (a model) of the folders' marks left two cases open, for want of time. One partition that is restored with `cp -r` has no mark, so the loss of its files passes for a drop. And a partition that was moved to `_old` and then emptied gets its table refused, which the marks caused: see `test_a_partition_may_be_emptied_after_a_move_to_a_hidden_folder`.
+An independent check (a model) of the folders' marks found two more cases. One partition that is restored with `cp -r` has no mark, so the loss of its files passes for a drop. That is open, for want of time. [The other](emptied-hidden-folder-refused.md) is fixed.

@@ -39,12 +39,3 @@ def test_a_partitioned_table_of_0_5_0_that_has_lost_a_file_is_refused(tmp_path):
         pl.select(id=index).write_parquet(tmp_path / name, mkdir=True)
     with pytest.raises(dl.InputError):
         dl.read_parquet(tmp_path).count()
-
-
-@is_open(dl.InputError, "the folder still has a partition's mark")
-def test_a_partition_may_be_emptied_after_a_move_to_a_hidden_folder(tmp_path):
-    rows = dl.range(3).with_columns(year=pl.col("id"), month=1)
-    rows.write_parquet(tmp_path, partition_by=["year", "month"], overwrite=True)
-    for path in list((tmp_path / "year=0").rename(tmp_path / "_old").glob("*/*.parquet")):
-        path.unlink()
-    assert dl.read_parquet(tmp_path).count() == 2

@@ -319,6 +319,17 @@ def test_a_partition_that_was_dropped_may_get_an_empty_folder_again(tmp_path):
         assert dl.read_parquet(tmp_path).count() == 2
 
 
+def test_a_partition_may_be_emptied_after_a_move_to_a_hidden_folder(tmp_path):
+    rows = dl.range(3).with_columns(year=pl.col("id"), month=1)
+    rows.write_parquet(tmp_path, partition_by=["year", "month"], overwrite=True)
+    for path in list((tmp_path / "year=0").rename(tmp_path / "_old").glob("*/*.parquet")):
+        path.unlink()
+    assert dl.read_parquet(tmp_path).count() == 2
+    next(tmp_path.glob("year=1/*/*.parquet")).unlink()
+    with pytest.raises(dl.InputError, match=r"year=1/month=1 has none"):
+        dl.read_parquet(tmp_path).count()
+
+
 def test_an_empty_text_is_not_the_partition_of_nulls(tmp_path):
     dl.from_polars(pl.DataFrame({"city": [None, "Oslo"], "id": 1})).write_parquet(
         tmp_path, partition_by="city"

@@ -51,7 +51,10 @@ class FolderSearch:
         if leftovers == "skip" or not self._met_doubtful:
             return list(found)
         self._takes_doubtful, endings = True, {splitext(file.path)[1] for file in found}
+        searched = set(self._searched)
         others = [file for file in set(self.matching(folder, pattern)) - found if file.size]
+        if leftovers == "auto":  # Those folders stay out, so their empty partitions are not the table's.
+            self._searched = searched
         others = [file for file in others if not found or splitext(file.path)[1] in endings]
         if others and leftovers == "auto":
             raise InputError(
