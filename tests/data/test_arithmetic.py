@@ -483,3 +483,10 @@ def test_running_sums_across_columns_are_refused_unless_they_are_floats(connecte
         dl.from_polars(frame).group_by("key").agg(sums := pl.cum_sum_horizontal("x", "y")).collect()
     found = dl.from_polars(frame.cast(pl.Float64)).group_by("key").agg(sums).collect()
     assert found.rows() == [(0, [{"x": 100, "y": 200}])]
+
+
+def test_such_sums_can_be_written_one_column_at_a_time(connected):
+    rows = dl.from_polars(pl.DataFrame({"key": [0, 0], "x": [1, 2], "y": [10, None]}))
+    sums = pl.struct("x", y=pl.col("x") + pl.col("y")).alias("cum_sum")
+    expected = rows.collect().group_by("key").agg(pl.cum_sum_horizontal("x", "y"))
+    assert rows.with_columns(sums).group_by("key").agg("cum_sum").collect().rows() == expected.rows()

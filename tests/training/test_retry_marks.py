@@ -3,6 +3,7 @@
 import os
 import sqlite3
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import polars as pl
@@ -36,6 +37,35 @@ def test_a_model_that_the_program_saved_where_the_run_had_looked_is_no_start(nig
     program = "stage('m', RATE, lambda: read('w', 0)), save(weight('m')), answer(load())"
     found = [night(program.replace("RATE", rate))[0] for rate in "112"]
     assert found[:2] == [2, 2] and "may build on that result" in found[2]
+
+
+@pytest.fixture
+def after_new_input(cluster, night):
+    """What an edited retry answers if a file came to the run's folder between its end and the program's."""
+    (cluster.work / "in").mkdir()
+    program = """stage('m', RATE, lambda: sum(int(each.read_text()) for each in (top / 'in').iterdir()))
+(top / 'trained').touch()
+while not (top / 'in/new').exists():
+    time.sleep(0.02)
+time.sleep(0.1), answer(weight('m'))"""
+
+    def arrive():
+        wait_for((cluster.work / "trained").exists)
+        (cluster.work / "in/new").write_text("5")
+
+    with ThreadPoolExecutor() as pool:
+        arrival = pool.submit(arrive)
+        night(program.replace("RATE", "0")), arrival.result()
+    return night(program.replace("RATE", "1"))[0]
+
+
+def test_new_input_is_not_said_to_be_a_runs_result(after_new_input):
+    assert after_new_input == 7 or "If it is new input" in after_new_input
+
+
+@open_bug("nothing says whether the program wrote a file that came while it ran")
+def test_nor_is_it_refused(after_new_input):
+    assert after_new_input == 7
 
 
 MARKS = {

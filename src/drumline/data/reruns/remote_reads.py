@@ -1,7 +1,9 @@
 """The tables on S3 that a run's ranks read with Drumline, which the watch of files does not see."""
 
 import itertools
+import os
 import threading
+from collections import defaultdict
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -15,7 +17,7 @@ from drumline.data.reruns.write_history import WriteHistory
 
 class RemoteReadNote(Struct, frozen=True, tag="remote read 1"):
     run: int  # A digest of its id.
-    table: str
+    table: str  # Or a partition of it.
 
 
 class RemoteReads:
@@ -26,7 +28,7 @@ class RemoteReads:
     def add(self, caller: Caller, folders: Iterable[str]) -> None:
         if not (caller.step and (log := self._history.log).is_kept):
             return
-        read = {RemoteReadNote(caller.step.run, table_of(e)) for e in folders if e.startswith(SCHEME)}
+        read = {RemoteReadNote(caller.step.run, each) for each in _parts_of(folders)}
         with self._lock:
             for note in read - self._notes:
                 log.note(log.new_index(), note)
@@ -35,10 +37,23 @@ class RemoteReads:
     def rewritten(self, run: int, index: int) -> str:
         """An input of the run at that index that was written after it, though the program now comes to it."""
         notes, passed = self._history.notes, self._history.callers
-        own = {table_of(e.folder) for _, e in notes.values() if e.place.step and e.place.step.run == run}
-        read = {each.table for each in self._notes.copy() if each.run == run} - own
+        own = {e.folder for _, e in notes.values() if e.place.step and e.place.step.run == run}
+        parts, written = (each.table for each in self._notes.copy() if each.run == run), {*map(table_of, own)}
+        # A rank may have listed the partitions. But a run that changes the table may not bear repeating.
+        read = {each if table_of(each) in written else table_of(each) for each in parts}
         later = (note.folder for at, note in map(notes.__getitem__, passed) if at > index)
-        return next((table for folder in later for table in read if is_within(folder, table)), "")
+        others = (folder for folder in later if not any(is_within(folder, each) for each in own))
+        return next(
+            (e for folder in others for e in read if is_within(folder, e) or is_within(e, folder)), ""
+        )
+
+
+def _parts_of(folders: Iterable[str]) -> list[str]:
+    """For each table on S3, the deepest folder that has all of these."""
+    by_table = defaultdict[str, list[list[str]]](list)
+    for folder in (each for each in folders if each.startswith(SCHEME)):
+        by_table[table_of(folder)].append(folder.split("/"))
+    return ["/".join(os.path.commonprefix(paths)) for paths in by_table.values()]  # noqa: RUF071
 
 
 def table_of(folder: str) -> str:

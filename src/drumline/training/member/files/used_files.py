@@ -28,13 +28,15 @@ class UsedFiles:
 
 
 def own_result_error(path: str) -> ResumeError:
-    if path.endswith(".parquet"):  # It may hold older rows too.
-        return ResumeError(
-            f"the program was started again, and an earlier run of this call has written {path}, which this "
-            "one reads. It may build on that result. Take that run's rows out of the table, and use a new key"
-        )
+    """Often only the file's time is known, and not who wrote it."""
+    # A table's file may hold older rows too.
+    verb, way_back = (
+        ("written", "take that run's rows out of the table, and use a new key")
+        if path.endswith(".parquet")
+        else ("replaced", "put the earlier file back, or remove it, and retry")
+    )
     return ResumeError(
-        f"the program was started again, and an earlier run of this call has replaced {path}, which this one "
-        "reads. It may build on that result. Put the earlier file back, or remove it, and retry. To go on "
-        "from it, use a new key"
+        f"the program was started again, and this run reads {path}, which has changed since an earlier run "
+        f"of this call began. If that run or the code below it has {verb} the file, this one may build on "
+        f"that result: {way_back}. If it is new input, or to go on from it, keep it and use a new key"
     )
