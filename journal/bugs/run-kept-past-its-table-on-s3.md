@@ -8,6 +8,6 @@
 
 **Fix.** The program notes each table on S3 that a rank reads with Drumline. The run counts as changed if the program has come to a write of that table which is newer than the run. It costs one note for each run and table. Reads by other libraries or by a rank's tasks stay unseen, as do other programs' writes.
 
-A second check showed that a run was still kept if it had written another partition of that table, since all of a table that it wrote to was exempt. Now only the folders that it wrote are. That alone refused a run which rewrites its own partition whenever a sibling had grown. So the note names the deepest folder that has all that a query read, and for a run that writes to the table, only writes that overlap it count. Such a run is still kept if a partition is added beside that folder, though its path would have matched it. The note could name the reader's path, which there was no time to bring in; `test_and_a_partition_that_is_added_beside_the_only_one_that_it_read` is an expected failure.
+A second check showed that a run was still kept if it had written another partition of that table, since all of a table that it wrote to was exempt. Now only the folders that it wrote are. That alone refused a run which rewrites its own partition whenever a sibling had grown. So the note names the deepest folder that has all that a query read or that its path would match, and for a run that writes to the table, only writes that overlap it count.
 
 **Test.** `test_a_run_follows_the_jobs_table_on_s3_that_it_read`, and the tests below it.

@@ -56,7 +56,6 @@ point("trained"), seen.update(rows=dl.read_parquet(scores, **options).count())
     assert ("starts anew" in job.output) == comes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the note has the folders read, not the path")
 def test_and_a_partition_that_is_added_beside_the_only_one_that_it_read(shared_cluster, s3_store, tmp_path):
     arrive(tmp_path, a=[1])
     program = f"""options = dict(storage_options={s3_store.options()})
@@ -69,7 +68,7 @@ dl.train(score, workers=1)
 point("trained"), seen.update(rows=dl.read_parquet(scores, **options).count())
 """
     job = run(shared_cluster, tmp_path, program, "loss", "trained")
-    assert "ResumeError" in job.output or json.loads((tmp_path / "seen").read_text()) == {"rows": 2}
+    assert not job.returncode and json.loads((tmp_path / "seen").read_text()) == {"rows": 2}, job.output
 
 
 @pytest.mark.parametrize("way", ["loss", "retry"])

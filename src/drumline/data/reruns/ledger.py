@@ -89,7 +89,7 @@ class Ledger:
         """Raises `ResumeError` if it cannot be known whether the write has been made."""
         if (step := call.caller.step) and step.run in self._log.trials:
             raise ResumeError("write_parquet: a new time or id in the training function may reach these rows")
-        self._remote.add(call.caller, call.reads.folders)
+        self._remote.add(call.caller, call.reads)
         with self._lock:
             if (tag := call.note.tag) not in self._verdicts:
                 self._verdicts[tag] = self._decide(call)
@@ -160,7 +160,7 @@ class Ledger:
         return {tag for tag in tags if tag in self._history.notes}
 
     def recorded_answer(self, caller: Caller, question: str, reads: Reads, has_code: bool) -> bytes | None:
-        self._remote.add(caller, reads.folders)
+        self._remote.add(caller, reads)
         with self._lock:
             self._read_in_step(caller).update(reads.folders)
             return self._reads.recorded(caller, question, reads, has_code)

@@ -4,14 +4,13 @@ import itertools
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Iterable
 
 from msgspec import Struct
 
 from drumline.data.io.leftovers import is_partition
 from drumline.data.io.receipts import is_within
 from drumline.data.io.s3_client import SCHEME
-from drumline.data.reruns.callers import Caller
+from drumline.data.reruns.callers import Caller, Reads
 from drumline.data.reruns.write_history import WriteHistory
 
 
@@ -25,10 +24,10 @@ class RemoteReads:
         self._history, self._lock = history, threading.Lock()
         self._notes = {note for _, note in history.log.notes(RemoteReadNote)}
 
-    def add(self, caller: Caller, folders: Iterable[str]) -> None:
+    def add(self, caller: Caller, reads: Reads) -> None:
         if not (caller.step and (log := self._history.log).is_kept):
             return
-        read = {RemoteReadNote(caller.step.run, each) for each in _parts_of(folders)}
+        read = {RemoteReadNote(caller.step.run, each) for each in _parts_of(reads)}
         with self._lock:
             for note in read - self._notes:
                 log.note(log.new_index(), note)
@@ -48,11 +47,14 @@ class RemoteReads:
         )
 
 
-def _parts_of(folders: Iterable[str]) -> list[str]:
-    """For each table on S3, the deepest folder that has all of these."""
+def _parts_of(reads: Reads) -> list[str]:
+    """For each table on S3, the deepest folder with all that is read, and all that the paths would match."""
     by_table = defaultdict[str, list[list[str]]](list)
-    for folder in (each for each in folders if each.startswith(SCHEME)):
+    for folder in (each for each in reads.folders if each.startswith(SCHEME)):
         by_table[table_of(folder)].append(folder.split("/"))
+    for tree in (each.rstrip("/") for each in reads.trees):
+        if table_of(tree) in by_table:
+            by_table[table_of(tree)].append(tree.split("/"))
     return ["/".join(os.path.commonprefix(paths)) for paths in by_table.values()]  # noqa: RUF071
 
 
