@@ -25,6 +25,7 @@ def total(gang):
             w += batch["v"]
     return w.item()
 """
+APPEND = 'append(read("in"), "out")'
 NEW_DAY = 'write(read("in"), "days/day=3")'
 
 
@@ -52,6 +53,7 @@ write(read("in").filter(~c("v").is_in(known)), "{new}")"""
     "above, below",
     [
         (f'dl.train(total, read("days"), workers=1); {NEW_DAY}', ""),
+        ('dl.get(dl.remote(lambda: dl.train(total, read("out"), workers=1).values).remote()); ' + APPEND, ""),
         (f'[*read("days").iter_batches()]; {NEW_DAY}', ""),
         ('old = read("out").materialize(); write(read("in"), "out")', 'write(old, "archive")'),
         (
@@ -63,7 +65,14 @@ write(read("in").filter(~c("v").is_in(known)), "{new}")"""
             "",
         ),
     ],
-    ids=["a run", "batches", "held above an overwrite", "held above an append", "under another job's append"],
+    ids=[
+        "a run",
+        "a task's run",
+        "batches",
+        "held above an overwrite",
+        "held above an append",
+        "under another job's append",
+    ],
 )
 def test_rows_from_further_down_are_refused(restart, above, below):
     assert "above a write" in (job := restart(above, below)).output and is_refused(job), job.output
@@ -150,6 +159,41 @@ def test_or_with_the_file(restart, tmp_path):
 rate = lambda _: pl.DataFrame(dict(v=[int((HERE / "rate").read_text())]))
 append(dl.range(1).map_batches(rate, schema=dict(v=pl.Int64)), "out")"""
     assert is_refused(restart(above)) or rows_in(tmp_path) == [2, 5]
+
+
+ARRIVES = 'is_first("began") or pl.DataFrame(dict(v=[2])).write_parquet(HERE / "in/b.parquet")\n'
+FETCHES = 'shutil.copytree(HERE / "in", HERE / "copy", copy_function=shutil.copy, dirs_exist_ok=True)\n'
+NEW = 'new = read({}).join(read("out"), on="v", how="anti")\n'
+BY_QUERY = 'append(dl.from_polars(new.collect()), "out")'
+BY_WRITE = 'write(new, "new"); append(read("new"), "out")'
+MERGES = {
+    "a query": NEW.format("'in'") + BY_QUERY,
+    "a staged query": 'write(read("in"), "staged")\n' + NEW.format("'staged'") + BY_QUERY,
+    "a staged write": 'write(read("in"), "staged")\n' + NEW.format("'staged'") + BY_WRITE,
+}
+
+
+@pytest.mark.parametrize("merge", MERGES.values(), ids=MERGES)
+def test_an_old_merge_does_not_stand_for_input_that_has_grown(restart, tmp_path, merge):
+    job = restart(ARRIVES + merge)
+    assert is_refused(job) and rows_in(tmp_path) == [1, 5], job.output
+
+
+@pytest.mark.parametrize(
+    "merge",
+    [*MERGES.values(), FETCHES + NEW.format("'copy'") + BY_QUERY],
+    ids=[*MERGES, "a query of files that are fetched again"],
+)
+def test_it_stands_for_the_same_input(restart, tmp_path, merge):
+    assert not (job := restart(merge)).returncode and rows_in(tmp_path) == [1, 5], job.output
+
+
+@open_bug("an answer has no record of what its functions used")
+def test_a_retry_keeps_no_answer_past_an_edit_of_its_functions_file(restart, tmp_path):
+    above = f"""(HERE / "rate").write_text("1" if is_first("began") else "2")
+seen["v"] = read("out").map_batches(lambda rows: rows * int((HERE / "rate").read_text())).collect().item()
+{APPEND}"""
+    assert is_refused(restart(above, way="retry")) or seen(tmp_path) == {"v": 10}
 
 
 SOUND = {

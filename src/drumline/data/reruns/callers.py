@@ -25,6 +25,7 @@ from drumline.data.logical.plan import Plan, Scan
 from drumline.data.reruns.description import describe, digest_of, nodes_of
 from drumline.data.reruns.write_rules import Place, Step
 from drumline.runtime.context import in_worker, job_release
+from drumline.runtime.reruns import fresh
 from drumline.runtime.reruns.places import Round, current_place
 from drumline.runtime.tasks import fresh_start, runner
 from drumline.runtime.tasks.client import worker_client
@@ -81,6 +82,8 @@ class InputFiles(NamedTuple):
     tag: str
     shape: str  # A digest of their folders and sizes.
     digest: str  # Of their paths, sizes and times.
+    source: int
+    is_fetched: bool  # All of them are newer than this process, which may have fetched the same rows again.
 
 
 class Reads(NamedTuple):
@@ -172,14 +175,20 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
     for at, files in enumerate(sources):
         for file in files:
             groups[at, tag_in(file.path) if is_part(file.path) else ""].append(file)
+    began_ns = _began_at() * 1e9
     return [
         InputFiles(
             tag,
             quick_digest([(os.path.dirname(file.path), file.size) for file in own]) if tag else "",
             quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in as_noted(own)]),
+            at,
+            min(file.modified_ns for file in own) >= began_ns,
         )
-        for (_, tag), own in groups.items()
+        for (at, tag), own in groups.items()
     ]
+
+
+_began_at = functools.cache(fresh.began_at)  # So that equal files give equal `InputFiles`.
 
 
 def quick_digest(value: object) -> str:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from drumline.data.io.leftovers import is_partition
 from drumline.data.io.receipts import is_within
+from drumline.data.io.written_names import MARK_DIGITS
 from drumline.data.reruns.callers import Caller, Reads
 from drumline.data.reruns.remote_reads import table_of
 from drumline.data.reruns.write_history import WriteHistory
@@ -56,11 +57,24 @@ class EarlyReads:
             is_stale = has_other_input or (has_functions and history.log.has_begun_run)
             if answer.pickled is None or (is_stale and not history.is_on_course(each, caller)):
                 raise _gone(each.note.folder)
+            if has_other_input and self._has_new_input(answer, reads, caller):
+                raise grown_input_error(each.note.folder)
             if not caller.lineage and (answer.place != place or not place.round.is_named):
                 self._must_come_to.add(tag)
             return answer.pickled
         self.check(caller, reads)
         return None
+
+    def _has_new_input(self, answer: Answer, reads: Reads, caller: Caller) -> bool:
+        """Beside the tables that are ahead. The program may go on to mark it as done."""
+        history = self._history
+        ahead = {each.note.tag for each in history.writers_ahead(reads, caller)}
+        tables = {each.source for each in reads.inputs if each.tag in ahead}
+        others = [each for each in reads.inputs if each.source not in tables]
+        if any(not (each.tag or each.is_fetched or each.digest in answer.inputs) for each in others):
+            return True
+        old = {form[:MARK_DIGITS] for form in answer.inputs} & history.notes.keys()
+        return history.has_new_origin((each.tag for each in others), old, caller)
 
     def record(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
         inputs = set(self._history.forms_of(reads.inputs[:MOST_INPUTS]))
@@ -161,4 +175,13 @@ def _gone(folder: str) -> ResumeError:
         f"this code is running again, and reads {folder} above a write that had replaced its rows or added "
         "them. The table is not as it was before that write, and no answer to this read was kept. Put the "
         "query, or the call to train, in a call of dl.once, or write each step to a folder of its own"
+    )
+
+
+def grown_input_error(folder: str) -> ResumeError:
+    return ResumeError(
+        f"this code is running again, and has other input than when it wrote {folder}. The rows from before "
+        "that write are gone, so the new input would be left out. List the input as in files = "
+        'dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To go on now, move the new '
+        "files away until a retry has ended"
     )

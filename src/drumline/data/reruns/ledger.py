@@ -15,7 +15,7 @@ from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns import write_inputs
 from drumline.data.reruns.callers import Caller, InputFiles, Reads, current_caller
 from drumline.data.reruns.description import digest_of, is_same_version
-from drumline.data.reruns.early_reads import AnswersNote, EarlyReads
+from drumline.data.reruns.early_reads import AnswersNote, EarlyReads, grown_input_error
 from drumline.data.reruns.harm import Harm
 from drumline.data.reruns.later_changes import check_has_its_tables, check_nothing_came_after
 from drumline.data.reruns.read_files import ReadFiles
@@ -200,6 +200,9 @@ class Ledger:
             history.come_to(history.seen_by(caller, note.completes), caller)
         elif found := same_write(self._as_copy(note, now), now):
             check_leaves_nothing_out(found.note, note, now)
+            brought = set(note.sources) - now.replaced_tags if self._log.is_unclaimed(found.number) else ()
+            if history.has_new_origin(brought, [found.note.tag], caller):
+                raise grown_input_error(note.folder)
             if note.kind == "rewrite":
                 check_has_its_tables(found.note, history)
             if self._log.is_unclaimed(found.number) and not note.rows:  # Rows from memory have been compared.

@@ -140,6 +140,18 @@ class WriteHistory:
                 pending += found[tag].sources
         return list(found.values())
 
+    def has_new_origin(self, tags: Iterable[str], old: Iterable[str], caller: Caller) -> bool:
+        """Whether this attempt has brought a file to those writes that the `old` ones' rows did not have."""
+        known = {form for tag in old for each in self.origins(self.notes[tag][1]) for form in each.outside}
+        pending, seen = [tag for tag in tags if tag in self.notes], set()
+        while pending:
+            if (tag := pending.pop()) not in seen and not self.seen_by(caller, tag).is_ahead:
+                seen.add(tag)
+                if tag in self.makers and not self.notes[tag][1].outside <= known:
+                    return True
+                pending += self.notes[tag][1].sources
+        return False
+
     def forms_of(self, inputs: Iterable[InputFiles]) -> list[str]:
         """The same for a folder that has been made again with the same rows."""
         return [self.notes[e.tag][1].content + e.shape if e.tag in self.notes else e.digest for e in inputs]

@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from drumline.data.reruns.answers import check_read
 from drumline.data.reruns.description import digest_of, parts_of
 from drumline.data.reruns.queries import with_fixed_files
 from drumline.errors import Error, ResumeError
@@ -67,6 +68,7 @@ def train_in_worker(session: Session, fn: Callable[..., object], spec: TrainSpec
     """A task that runs only for its lost result gets its first runs, since new ones would take the name."""
     index, call, name = job_log_of(session).new_index(), runner.running, spec.name
     if not name:
+        check_read(session, list(map(with_fixed_files, spec.plans.values())))
         return session.run(coordinate(session, TrainCall(index), spec))
     if not call or call.role != "task":
         return _train(session, fn, spec, index)
@@ -91,7 +93,9 @@ def returned_run(name: str) -> str | None:
 
 def _train(session: Session, fn: Callable[..., object], spec: TrainSpec, index: int) -> FinishedRun:
     assert spec.name
-    form = form_of(spec, {name: with_fixed_files(plan) for name, plan in spec.plans.items()})
+    plans = {name: with_fixed_files(plan) for name, plan in spec.plans.items()}
+    check_read(session, plans.values())
+    form = form_of(spec, plans)
     token, rows = f"{os.getpid()} {index}", f"{parts_of(fn).code} {form.exact}"
     call_in_session(None, _begin, token, spec.name, present_asker(), rows, digest_of([fn, rows]))
 
