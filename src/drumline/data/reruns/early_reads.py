@@ -173,8 +173,9 @@ def _where(question: str, place: Place) -> tuple[object, ...]:
 def _gone(folder: str) -> ResumeError:
     return ResumeError(
         f"this code is running again, and reads {folder} above a write that had replaced its rows or added "
-        "them. The table is not as it was before that write, and no answer to this read was kept. Put the "
-        "query, or the call to train, in a call of dl.once, or write each step to a folder of its own"
+        "them. The table from before that write, or from between two writes, is gone, and no answer to this "
+        "read was kept. Put the query, or the call to train, in a call of dl.once, or write each step to a "
+        "folder of its own"
     )
 
 
