@@ -137,7 +137,8 @@ class EarlyReads:
             is_remade = new and (new.folder, new.query, new.keys) == (old.folder, old.query, old.keys)
             # Only the program's own loops show that it has skipped a round.
             is_remade = is_remade and new and (new.place.round == old.place.round or not new.is_programs)
-            if is_remade or (old.tag not in history.makers and not history.log.is_unclaimed(index)):
+            is_passed = not history.log.is_unclaimed(index) or history.is_of_a_kept_run(old)
+            if is_remade or (old.tag not in history.makers and is_passed):
                 raise _gone(old.folder)
 
     def check_end(self) -> None:

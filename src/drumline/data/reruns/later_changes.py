@@ -23,7 +23,9 @@ def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog) -> Non
         old = each.note
         if not each.is_ahead or (old.folder, old.place) != (new.folder, new.place):
             continue
-        if at < now.last_foreign and now.is_on_course(each):  # A retry may be meant to mend that table.
+        later = (e.note for e in now.history[at + 1 :] if not e.is_ahead and e.note.kind == "rewrite")
+        is_built_on = each.is_of_caller and any(old in now.origins(note) for note in later)
+        if is_built_on or (at < now.last_foreign and now.is_on_course(each)):  # A retry may mend that table.
             raise ResumeError(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"

@@ -104,6 +104,12 @@ class WriteHistory:
         has_new_run = self.log.has_begun_run and not write.note.place.step
         return write.note.interval.end > last_end() and not has_new_run
 
+    def is_of_a_kept_run(self, note: WriteNote) -> bool:
+        """The program passes over a finished run's writes with that run."""
+        step = note.place.step
+        run = self._runs.get(step.run) if step and step.run not in self.log.successors else None
+        return run is not None and run not in self.log.unfinished and not self.log.is_unclaimed(run)
+
     def is_needed(self, write: Earlier) -> bool:
         """Whether the program is on its way back to a run that began after that write, and has not ended."""
         return any(run > write.number for run in self.log.runs_ahead())
