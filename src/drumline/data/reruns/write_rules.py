@@ -133,8 +133,9 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
         is_done = now.is_intact and bool(now.inputs_ahead)
         done = (each for each in alike if is_done and not _overtakers(each, now))
         return next((each for each in done if each.note.place.round == new.place.round), None)
+    keyed = [e for e in since if e.is_ahead and _has_got_a_key(e.note, new) and not now.is_on_course(e)]
     if new.kind == "plain":
-        return _same_plain_write(new, now, ahead, alike)
+        return _same_plain_write(new, now, ahead, alike, keyed)
     if found := _same_rewrite(new, now, alike):
         if not now.is_intact:
             raise ResumeError(
@@ -157,7 +158,7 @@ def same_write(new: WriteNote, now: Situation) -> Earlier | None:
         )
     _check_not_at_another_step(new, here)
     doubts = [e for e in ahead if e in alike or e.note.kind == "rewrite" or _has_same_new_rows(e.note, new)]
-    doubts += [e for e in since if e.is_ahead and _has_got_a_key(e.note, new) and not now.is_on_course(e)]
+    doubts += [each for each in keyed if _may_have_its_rows(each.note, new)]
     if doubts := [each for each in doubts if not is_same_run(each.note.place, new.place)]:
         _check_skipped(new, now, doubts)
     return None
@@ -245,7 +246,7 @@ def _has_begun_its_input(earlier: Earlier, new: WriteNote, now: Situation) -> bo
 
 
 def _same_plain_write(
-    new: WriteNote, now: Situation, ahead: list[Earlier], alike: list[Earlier]
+    new: WriteNote, now: Situation, ahead: list[Earlier], alike: list[Earlier], keyed: list[Earlier]
 ) -> Earlier | None:
     for each in alike:
         old = each.note
@@ -263,7 +264,7 @@ def _same_plain_write(
             return each
     if found := next((each for each in ahead if _has_begun_its_input(each, new, now)), None):
         return found
-    from_memory = [each for each in ahead if each.note.rows and each.note.place.step == new.place.step]
+    from_memory = [e for e in [*ahead, *keyed] if e.note.rows and e.note.place.step == new.place.step]
     if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
         return None
     is_for_a_run = any(now.is_needed(each) and now.is_on_course(each) for each in from_memory)
@@ -291,15 +292,18 @@ def _check_skipped(new: WriteNote, now: Situation, doubts: list[Earlier]) -> Non
     raise ResumeError(
         f"write_parquet: this code is running again, and its earlier write to {new.folder} has already "
         "replaced what may be its input. This one differs, so it may be a second application or a new write. "
-        f"Nothing was written. {_GIVE_KEYS}. To go on now, delete that folder, and put back any rows of it "
-        "that the job reads"
+        "Nothing was written. To go on now, take the finished write out of the script and retry. Or first "
+        "delete that folder, and put back any rows of it that the job reads. A dl.once that is added now "
+        f"helps only later jobs. {_GIVE_KEYS}"
     )
 
 
 def _has_got_a_key(old: WriteNote, new: WriteNote) -> bool:
     """Whether an edit may have put the old write in `once`, as our refusals advise."""
-    if old.folder != new.folder or old.keys == new.keys or new.keys[: len(old.keys)] != old.keys:
-        return False
+    return old.folder == new.folder and old.keys != new.keys and new.keys[: len(old.keys)] == old.keys
+
+
+def _may_have_its_rows(old: WriteNote, new: WriteNote) -> bool:
     return old.kind == "rewrite" or _has_same_new_rows(old, new) or bool(old.outside & new.outside)
 
 

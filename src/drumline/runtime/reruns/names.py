@@ -64,7 +64,7 @@ class Names:
         if (name := name or "") not in self._timelines:
             known = (each for each in self._earlier if each.state == "load" or each.run in self._log.runs)
             earlier = [each for each in known if each.name == name]
-            self._timelines[name] = Timeline(name, earlier, last_end(), self._is_gone)
+            self._timelines[name] = Timeline(name, earlier, last_end(), self.is_gone)
         return self._timelines[name]
 
     def entry_for(self, name: str | None, asker: Asker | None = None) -> Entry:
@@ -267,7 +267,7 @@ class Names:
         saved = self._log.session.run(self._log.session.leader.call(question))
         return saved.artifact.owner if saved else ""
 
-    def _is_gone(self, place: Place) -> bool:
+    def is_gone(self, place: Place) -> bool:
         """Whether the program no longer has one of those expressions as it was written."""
         return self._log.is_kept and any(each not in self._expressions(name) for name, each in place.calls)
 

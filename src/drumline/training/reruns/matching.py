@@ -23,6 +23,7 @@ from drumline.runtime.reruns.uses import change_in, is_sent
 from drumline.runtime.tasks.notes import run_digest
 from drumline.training.old.notes import OldNote
 from drumline.training.reruns.gone import check_is_no_next_round, gone_forerunners
+from drumline.training.reruns.moved import moved_runs, result_in_input
 from drumline.training.reruns.notes import Call, CallNote, Form
 from drumline.training.reruns.stored import Stored, stored_runs_of
 from drumline.training.reruns.values import Difference, Held, renamed
@@ -30,6 +31,10 @@ from drumline.training.reruns.values import difference as difference_of
 
 KEYS = 'as in dl.once(f"round {i}", lambda: dl.train(...))'
 WITHOUT_THE_RUN = "To go on now, retry with dl.load_checkpoint in place of that call, or use a new key"
+_PUT_BACK = (
+    "To go on now, put the earlier file back and retry, or take the finished run out of the script and use a "
+    "new key. For later jobs, load, train and save in one dl.once, or save each model to a file of its own"
+)
 
 
 @dataclass(frozen=True)
@@ -315,23 +320,38 @@ class Matcher:
         placed = (each for each in self._runs.earlier if here and each.call.run == here.run)
         # The oldest releases noted too little for a finished run to be alike.
         edited = [each for each in placed if each.precedes_retry or isinstance(each.note, OldNote)]
-        for stored in (each for each in [*alike, *edited, *self.gone] if not each.is_open):
+        moved = self._moved()
+        for stored in moved:
+            if name := result_in_input(stored, min(began_at, last_end())):
+                raise _own_result_error(stored, f"it had read {name} and then written it")
+        for stored in (each for each in [*alike, *edited, *self.gone, *moved] if not each.is_open):
             ended_at = stored.note.ended_at or clock.now()
             until = min(began_at, last_end()) if stored.precedes_retry else began_at
             for name in files.changed({name: each for name, each in stored.uses.inputs.items() if each}):
                 if ended_at - files.CLOCK_LAG_S <= files.changed_at(name) < until and "*" not in name:
                     raise ResumeError(
                         f"the program was started again, and {name} has changed since a run that read it "
-                        "ended. It may hold that run's result, or the input of a new run. Put the call to "
-                        "train and the code that changes the file in a call of dl.once"
+                        "ended. It may hold that run's result, or the input of a new run. To go on now, "
+                        "put the earlier file back and retry, or submit what is left with a new key. For "
+                        "later jobs, put the call to train and the code that changes the file in one dl.once"
                     )
+
+    def _moved(self) -> list[Stored]:
+        if not last_end() or self.gone or self.line.counterpart(self._here):
+            return []
+        return moved_runs(self._log, self._call, self._here)
 
     def check_values(self) -> None:
         """The program may have saved a finished run's result, and now hand that to the run's function."""
         call, here = self._call, self.line.counterpart(self._here)
         placed = [each for each in self._runs.earlier if here and each.call.run == here.run]
-        read = {name: files.changed_at(name) for name in glances.read_files() if placed or self.gone}
-        for stored in [*placed, *self.gone] if self._here.is_sure else ():
+        is_sure, suspects = self._here.is_sure, self._moved()
+        if is_sure:
+            suspects += [*placed, *self.gone]
+        elif not is_main_thread():  # The call may be any of a sweep's, so it takes other weights and a file.
+            suspects += (each.stored for each in self._alike if self._has_other_objects(each.stored))
+        read = {name: files.changed_at(name) for name in glances.read_files() if suspects}
+        for stored in suspects:
             if stored.call.state != "finished" or not stored.note.ended_at:
                 continue
             until = min(call.interval.start, last_end()) if stored.precedes_retry else call.interval.start
@@ -342,13 +362,9 @@ class Matcher:
             )
             is_edited |= self._log.has_begun_run or not (here and here.place) or here.place.is_edited
             saved = [] if self._has_same_values(stored) else saved
-            if saved or (not is_edited and self._has_other_objects(stored)):
+            if saved or (is_sure and not is_edited and self._has_other_objects(stored)):
                 cause = f"it has read {saved[0]}, which changed after that" if saved else self.reason
-                raise ResumeError(
-                    f"the program was started again, and its run {stored.call.run} had finished, but "
-                    f"{cause}. A new run might start from that one's result. Save each model to a file of "
-                    "its own. To go on now, put the earlier file back and retry, or use a new key"
-                )
+                raise _own_result_error(stored, cause)
 
     def _has_same_values(self, stored: Stored) -> bool:
         """Apart from an edit of its code or its constants."""
@@ -443,6 +459,13 @@ def _paths_left_by(runs: list[Stored]) -> set[str]:
 
 def _attempt_of(stored: Stored) -> int:
     return stored.note.attempt if isinstance(stored.note, CallNote) else -1
+
+
+def _own_result_error(stored: Stored, cause: str) -> ResumeError:
+    return ResumeError(
+        f"the program was started again, and its run {stored.call.run} had finished, but {cause}. A new run "
+        f"might start from that one's result. {_PUT_BACK}"
+    )
 
 
 def may_follow_error(entry: Entry) -> ResumeError:
