@@ -1,4 +1,4 @@
-"""Finished runs whose call an edit may have moved: under a key, into a function or a loop, or to another name.
+"""Finished runs whose call an edit may have moved: under a key, into a function or a loop, to another name.
 
 None is kept or replaced, since the call may as well be a further one. But no run may start from its result.
 """
