@@ -20,7 +20,7 @@ It uses the copies that rows already had. A second pass of a wide shuffle gets n
 
 With a loss every 5 s, the program's own machine went before the rows had second copies. Its successor adopted only one copy of each output, and did not know that machines were being lost.
 One lost block then called for the maps again, and those were lost faster than they were made: over 100 were made again in one attempt. A successor now records both copies and counts its own loss,
-and a stage that a recovery makes again is copied too. **That case has not been measured since.**
+and a stage that a recovery makes again is copied too. That case [still misses its target](bugs/churn-stopped-a-job-without-a-word.md).
 
 ## The table so far
 

@@ -9,4 +9,6 @@
 
 **Cost.** Small gangs may now pass a large one that waits for an old group, so it may also have to wait for those once the group has gone.
 
+A third lead did not repeat: six exports of a running run with a table of 64 MB all succeeded.
+
 **Tests.** The last two of `tests/control/test_fitting.py`.
