@@ -42,20 +42,28 @@ def restart(shared_cluster, tmp_path):
 @pytest.mark.parametrize(
     "source, new", [("days", "days/day=3"), ("plain/*/*.parquet", "plain/tuesday")], ids=["hive", "plain"]
 )
-def test_a_query_above_a_new_partition_keeps_its_answer(restart, tmp_path, source, new):
-    above = f"""seen["known"] = known = values("{source}")
-write(read("in").filter(~c("v").is_in(known)), "{new}")"""
-    job = restart(above, f'seen["all"] = values("{source}")')
-    assert not job.returncode and seen(tmp_path) == {"known": [10], "all": [1, 10]}, job.output
+def test_a_new_partition_is_not_emptied_by_a_read_above_it(restart, tmp_path, source, new):
+    job = restart(f'write(read("in").filter(~c("v").is_in(values("{source}"))), "{new}")')
+    assert is_refused(job) and pl.read_parquet(tmp_path / new)["v"].to_list() == [1], job.output
+
+
+@open_bug("a read that filters the partition out, or follows its skipped write, looks the same")
+@pytest.mark.parametrize(
+    "use",
+    ['values("days")', '[*map(int, dl.train(total, read("days"), workers=1).values)]'],
+    ids=["a query", "a run"],
+)
+def test_a_read_above_a_new_partition_does_not_see_it(restart, tmp_path, use):
+    job = restart(f'seen["v"] = {use}; {NEW_DAY}')
+    assert job.returncode or seen(tmp_path) == {"v": [10]}
 
 
 @pytest.mark.parametrize(
     "above, below",
     [
-        (f'dl.train(total, read("days"), workers=1); {NEW_DAY}', ""),
         ('dl.get(dl.remote(lambda: dl.train(total, read("out"), workers=1).values).remote()); ' + APPEND, ""),
         (f'dl.train(total, read("out"), workers=1)\ndl.train(lambda gang: {APPEND}, workers=1)', ""),
-        (f'[*read("days").iter_batches()]; {NEW_DAY}', ""),
+        (f'[*read("out").iter_batches()]; {APPEND}', ""),
         ('old = read("out").materialize(); write(read("in"), "out")', 'write(old, "archive")'),
         (
             'new = read("in").join(read("out"), on="v", how="anti").materialize(); append(new, "out")',
@@ -67,7 +75,6 @@ write(read("in").filter(~c("v").is_in(known)), "{new}")"""
         ),
     ],
     ids=[
-        "a run",
         "a task's run",
         "above a run's append",
         "batches",
@@ -198,13 +205,29 @@ seen["v"] = read("out").map_batches(lambda rows: rows * int((HERE / "rate").read
     assert is_refused(restart(above, way="retry")) or seen(tmp_path) == {"v": 10}
 
 
+def test_a_file_of_progress_does_not_keep_grown_input_from_being_staged(restart, tmp_path):
+    (tmp_path / "status").write_text("")
+    above = f"""{ARRIVES}status = (HERE / "status").read_text()
+write(dl.read_parquet(sorted(HERE.glob("in/*"))), "out"), (HERE / "status").write_text(status + "staged")"""
+    assert not (job := restart(above)).returncode and rows_in(tmp_path) == [1, 2], job.output
+
+
+@open_bug("nothing shows that the merge gives the same rows twice")
+def test_merged_rows_may_be_used_after_they_have_replaced_their_table(restart):
+    above = 'rows = dl.concat([read("out"), read("in")]).unique().materialize(); write(rows, "out")'
+    assert not (job := restart(above, "rows.count()")).returncode, job.output
+
+
 SOUND = {
     "a partition that is skipped": f'(HERE / "days/day=3").exists() or {NEW_DAY}; seen["v"] = values("days")',
-    "a count after each partition": """for day in 3, 4:
-    write(read("in").with_columns(c("v") * (day - 3)), f"days/day={day}")
-    seen.setdefault("v", []).append(read("days").count())
-assert seen["v"] == [2, 3]
-seen["v"] = values("days")[1:]""",
+    "a query above and below a skipped partition": f"""known = lambda: values("days")
+(HERE / "days/day=3").exists() or (known(), {NEW_DAY})
+seen["v"] = known()""",
+    "a run on the earlier days": f"""dl.train(total, read("days").filter(c("day") < 3), workers=1); {NEW_DAY}
+seen["v"] = values("days")""",
+    "a task's query after a command": """os.system("true")
+old = dl.get(dl.remote(lambda: values("plain/monday")).remote())
+append(read("in"), "plain/monday"); seen["v"] = [1, *old]""",
     "held rows for their own table": """os.system("true")
 rows = dl.concat([read("in"), read("plain/monday")]).materialize()
 write(rows, "plain/monday"); seen["v"] = values("plain/monday")""",

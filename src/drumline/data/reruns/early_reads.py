@@ -1,17 +1,13 @@
 """Reads of rows that a write has replaced, by code that runs again and has not come to that write."""
 
-import os
 from collections import Counter, deque
-from collections.abc import Iterable
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from drumline.data.io.leftovers import is_partition
 from drumline.data.io.receipts import is_within
 from drumline.data.io.written_names import MARK_DIGITS
 from drumline.data.reruns.callers import Caller, Reads
-from drumline.data.reruns.remote_reads import table_of
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_rules import MOST_INPUTS, Earlier, Place, WriteNote
 from drumline.errors import ResumeError
@@ -38,9 +34,10 @@ class EarlyReads:
     def __init__(self, history: WriteHistory) -> None:
         self._history = history
         self.answers = {note.write: note.answers for _, note in history.log.notes(AnswersNote)}
-        self._new: deque[tuple[set[str], frozenset[str], Answer]] = deque(maxlen=MOST_ANSWERS)
+        self._new: deque[tuple[set[str], Answer]] = deque(maxlen=MOST_ANSWERS)  # With their folders.
         self._given = Counter[tuple[object, ...]]()
         self._read_early: set[str] = set()  # Writes whose rows were read before the program came to them.
+        self.read_additions: set[str] = set()  # With those that replaced none, such as a new partition's.
         self._must_come_to: set[str] = set()  # Writes above which the program seemed to be.
 
     def recorded(self, caller: Caller, question: str, reads: Reads, has_functions: bool) -> bytes | None:
@@ -59,6 +56,8 @@ class EarlyReads:
                 raise _gone(each.note.folder)
             if has_other_input and self._has_new_input(answer, reads, caller):
                 raise grown_input_error(each.note.folder)
+            for writer in history.writers_ahead(reads, caller) if caller.lineage else ():
+                expect_workers(writer.number)
             if not caller.lineage and (answer.place != place or not place.round.is_named):
                 self._must_come_to.add(tag)
             return answer.pickled
@@ -78,16 +77,14 @@ class EarlyReads:
 
     def record(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
         inputs = set(self._history.forms_of(reads.inputs[:MOST_INPUTS]))
-        self._new.append((reads.folders, reads.trees, Answer(question, caller.place, inputs, pickled)))
+        self._new.append((reads.folders, Answer(question, caller.place, inputs, pickled)))
 
     def take_answers(self, folder: str) -> list[Answer]:
-        """Those that were read from the folder or its table, as many as a note has room for."""
+        """Those that were read from the folder, as many as a note has room for."""
         taken, room = [], MAX_CONTENT_BYTES - MOST_ANSWERS * 300
-        for entry in list(self._new):
-            if not (any(is_within(read, folder) for read in entry[0]) or _is_below(folder, entry[1])):
-                continue
+        for entry in [each for each in self._new if any(is_within(read, folder) for read in each[0])]:
             self._new.remove(entry)
-            room -= len((answer := entry[2]).pickled or b"") + 40 * len(answer.inputs)
+            room -= len((answer := entry[1]).pickled or b"") + 40 * len(answer.inputs)
             taken.append(answer if room >= 0 else replace(answer, inputs=set(), pickled=None))
         return taken
 
@@ -109,16 +106,13 @@ class EarlyReads:
         self._read_early |= self.writes_below(caller, reads) | reads.held_early
 
     def writes_below(self, caller: Caller, reads: Reads) -> set[str]:
-        """For rows that will be read: the writes ahead that replaced rows of their tables, or added some."""
+        """For rows that will be read: the tags of the writes ahead that have replaced rows there."""
         writers = self._writers(reads, caller)
         for each in writers:
             expect_workers(each.number)
         notes = [each.note for each in writers if each.note.kind != "compaction"]
-        own = {note.folder for note in notes}
-        tables = (
-            {table_of(e) for e in reads.folders - own if is_partition(os.path.basename(e))} if own else ()
-        )
-        return {e.tag for e in notes if e.replaces_rows or _is_below(e.folder, {*reads.trees, *tables})}
+        self.read_additions.update(note.tag for note in notes)
+        return {note.tag for note in notes if note.replaces_rows}
 
     def _writers(self, reads: Reads, caller: Caller) -> list[Earlier]:
         """Those ahead whose rows are read. Another job's later append has given them its own tag."""
@@ -163,20 +157,16 @@ class EarlyReads:
         return sorted(found, key=lambda each: each.number)
 
 
-def _is_below(folder: str, trees: Iterable[str]) -> bool:
-    return any(folder != tree and is_within(folder, tree) for tree in trees)
-
-
 def _where(question: str, place: Place) -> tuple[object, ...]:
     return question, place.keys, place.step, place.round
 
 
 def _gone(folder: str) -> ResumeError:
     return ResumeError(
-        f"this code is running again, and reads {folder} above a write that had replaced its rows or added "
-        "them. The table from before that write, or from between two writes, is gone, and no answer to this "
-        "read was kept. Put the query, or the call to train, in a call of dl.once, or write each step to a "
-        "folder of its own"
+        f"this code is running again, and reads {folder} above a write that had replaced its rows. The rows "
+        "from before that write, or from between two writes, are gone, and no answer to this read was kept. "
+        "Below the write, read the table again in place of rows that were materialized above it. For later "
+        "jobs, put the query or the call to train in dl.once, or write each step to a folder of its own"
     )
 
 

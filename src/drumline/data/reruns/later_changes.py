@@ -14,11 +14,14 @@ from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import is_sent
 
-_ADVICE = "Nothing was written. Put the write in dl.once. To go on now, take it out of the script, and retry"
+_ADVICE = (
+    "Nothing was written. To go on now, take the write out of the script, and retry. A retry that still has "
+    "it, even in dl.once, may replace those rows. For later jobs, put it in dl.once, with what it depends on"
+)
 
 
-def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog) -> None:
-    """For an overwrite that is to be made again."""
+def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog, read: set[str]) -> None:
+    """For an overwrite that is to be made again. `read` has the tags of those that were read above it."""
     for at, each in enumerate(now.history):
         old = each.note
         if not each.is_ahead or (old.folder, old.place) != (new.folder, new.place):
@@ -29,6 +32,12 @@ def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog) -> Non
             raise ResumeError(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"
+            )
+        has_only_other_input = (old.steps, old.rows) == (new.steps, new.rows) and old.inputs != new.inputs
+        if old.tag in read and old.exact and old.above == new.above and not has_only_other_input:
+            raise ResumeError(
+                f"write_parquet: this code is running again, and has read the rows that this call wrote to "
+                f"{new.folder}. It would now give other rows, which may stem from those. {_ADVICE}"
             )
         is_explained = each.is_of_caller or old.above != new.above or log.has_begun_run
         if each.is_whole and not is_explained and (name := _saved_below(old, new, log)):
@@ -42,7 +51,8 @@ def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog) -> Non
 def _saved_below(old: WriteNote, new: WriteNote, log: JobLog) -> str:
     """A file that may make the new write differ, and that changed after the old one while its try lasted."""
     read = files.changed({name: each for name, each in inputs_in(old.uses).items() if "*" not in name})
-    read += glances.read_files() if old.exact and old.exact != new.exact else []
+    has_only_grown = old.steps == new.steps and old.outside <= new.outside
+    read += glances.read_files() if old.exact not in ("", new.exact) and not has_only_grown else []
     written_at = old.interval.end
     until = end_after(log, written_at).at if written_at < last_end() else clock.of_host(fresh.began_at())
     return next(

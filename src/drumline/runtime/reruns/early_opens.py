@@ -77,8 +77,7 @@ def watch_replaced_tables() -> None:
     if int(os.environ.get("DRUMLINE_ATTEMPT", 0)):
         with connect() as session:
             for call, write in job_log_of(session).notes(_Write):
-                changes_table = write.replaces_rows or "=" in os.path.basename(write.folder)
-                if write.is_programs and changes_table and write.kind != "compaction":
+                if write.is_programs and write.replaces_rows and write.kind != "compaction":
                     _opens.watch(call.index, write)
     if _opens.writes:
         sys.addaudithook(_opens.on_event)
@@ -110,6 +109,6 @@ def check_unread(index: int, folder: str) -> None:
         return
     raise ResumeError(
         f"the program was started again, and {reader} {folder} with another library, above a write that had "
-        "already replaced or added its rows. Put that read in a call of dl.once. To go on now, take it out "
+        "already replaced its rows. Put that read in a call of dl.once. To go on now, take it out "
         "or write its first result in its place, and retry"
     )
