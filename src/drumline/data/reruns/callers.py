@@ -1,6 +1,7 @@
 """Who is making a write or a query, where in the program that is, and what the plan reads."""
 
 import functools
+import glob
 import itertools
 import os
 import pickle
@@ -20,7 +21,7 @@ from drumline.data.io.storage import File, Storage
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned
-from drumline.data.logical.plan import Plan
+from drumline.data.logical.plan import Plan, Scan
 from drumline.data.reruns.description import describe, digest_of, nodes_of
 from drumline.data.reruns.write_rules import Place, Step
 from drumline.runtime.context import in_worker, job_release
@@ -88,6 +89,7 @@ class InputFiles(NamedTuple):
 class Reads(NamedTuple):
     folders: set[str]  # Without links.
     inputs: list[InputFiles]
+    trees: frozenset[str] = frozenset()  # The folders whose new partitions it would read too.
     held_early: frozenset[str] = frozenset()  # The tags of writes that were ahead when it was materialized.
 
     @property
@@ -142,12 +144,25 @@ def s3_of(pinned: Pinned) -> Storage | None:
 
 def reads_of(sources: Sequence[list[File]], plans: Iterable[Plan] = ()) -> Reads:
     """It has no folders if none of them is a Parquet file. `plans` are those that read them."""
-    folders = {
-        os.path.dirname(each.path) for files in sources for each in files if each.path.endswith(".parquet")
-    }
-    real = {each if each.startswith(SCHEME) else os.path.realpath(each) for each in folders}
-    held = (held_early.get(e.result.query, ()) for e in nodes_of(plans) if isinstance(e, Materialized))
-    return Reads(real, inputs_of(sources) if real else [], frozenset(itertools.chain(*held)))
+    paths = {each.path for files in sources for each in files}
+    real = _real({os.path.dirname(each) for each in paths if each.endswith(".parquet")})
+    nodes = nodes_of(plans)
+    readers = (e.source for e in nodes if isinstance(e, Scan) and isinstance(e.source, FileSource))
+    named = {path for each in readers for path in each.named_paths if path not in paths} if real else set()
+    held = (held_early.get(each.result.query, ()) for each in nodes if isinstance(each, Materialized))
+    trees = frozenset(_real(set(filter(None, map(_tree_of, named)))))
+    return Reads(real, inputs_of(sources) if real else [], trees, frozenset(itertools.chain(*held)))
+
+
+def _tree_of(pattern: str) -> str:
+    """The folder below which a reader's path takes any folder, if there is one."""
+    if pattern.endswith(".parquet") and not glob.has_magic(os.path.dirname(pattern)):
+        return ""
+    return "/".join(itertools.takewhile(lambda name: not glob.has_magic(name), pattern.split("/")))
+
+
+def _real(folders: set[str]) -> set[str]:
+    return {each if each.startswith(SCHEME) else os.path.realpath(each) for each in folders}
 
 
 def as_noted(files: Sequence[File]) -> list[File]:

@@ -6,10 +6,12 @@ from drumline.data.io.receipts import is_within
 from drumline.data.io.written_names import is_part, tag_in
 from drumline.data.reruns.write_history import WriteHistory
 from drumline.data.reruns.write_inputs import inputs_in
-from drumline.data.reruns.write_rules import Situation, WriteNote
+from drumline.data.reruns.write_rules import Earlier, Situation, WriteNote
 from drumline.errors import ResumeError
 from drumline.runtime.reruns import clock, files, fresh, glances
-from drumline.runtime.reruns.job_log import JobLog
+from drumline.runtime.reruns.children import ChildNote
+from drumline.runtime.reruns.job_log import JobLog, calls_of, notes_among
+from drumline.runtime.reruns.once import recorded_after
 from drumline.runtime.reruns.retries import last_end
 from drumline.runtime.reruns.tries import end_after
 from drumline.runtime.reruns.uses import is_sent
@@ -20,15 +22,18 @@ _ADVICE = (
 )
 
 
-def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog, read: set[str]) -> None:
-    """For an overwrite that is to be made again. `read` has the tags of those that were read above it."""
+def check_nothing_came_after(
+    new: WriteNote, now: Situation, log: JobLog, read: set[str], tags: list[str]
+) -> None:
+    """For an overwrite that is to be made again. `read` has the tags of writes read early, `tags` of receipts."""
     for at, each in enumerate(now.history):
         old = each.note
         if not each.is_ahead or (old.folder, old.place) != (new.folder, new.place):
             continue
         later = (e.note for e in now.history[at + 1 :] if not e.is_ahead and e.note.kind == "rewrite")
         is_built_on = each.is_of_caller and any(old in now.origins(note) for note in later)
-        if is_built_on or (at < now.last_foreign and now.is_on_course(each)):  # A retry may mend that table.
+        is_followed = at < now.last_foreign and now.is_on_course(each)  # A retry may mend that table.
+        if is_built_on or (is_followed and not _is_followed_only_by_children(each, now, log, tags)):
             raise ResumeError(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"
@@ -46,6 +51,14 @@ def check_nothing_came_after(new: WriteNote, now: Situation, log: JobLog, read: 
                 f"{new.folder}. The program may have saved it below the write, and would now give other "
                 f"rows. {_ADVICE}"
             )
+
+
+def _is_followed_only_by_children(write: Earlier, now: Situation, log: JobLog, tags: list[str]) -> bool:
+    """The program starts those again, unless `once` has a record."""
+    calls = calls_of(log.session, log.session.caller) if log.is_kept else []
+    children = {note.id for _, note in notes_among(calls, ChildNote)}
+    others = set(tags[tags.index(write.note.tag) :]) - {each.note.tag for each in now.history}
+    return others <= children and not (write.is_of_caller or recorded_after(log, write.number))
 
 
 def _saved_below(old: WriteNote, new: WriteNote, log: JobLog) -> str:

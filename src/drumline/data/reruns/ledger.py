@@ -220,7 +220,8 @@ class Ledger:
             _check_receipts_not_lost(note, lost, call.receipts)
         Harm(history, caller, note, call.files, call.overwrite, call.scratch, call.s3).check(now.history)
         if note.kind == "plain" and now.has_rows and not caller.step:
-            check_nothing_came_after(note, now, self._log, self._reads.read_additions)
+            tags = [each.write.tag for each in call.receipts]
+            check_nothing_came_after(note, now, self._log, self._reads.read_additions, tags)
         foreign = [e for e in call.files if not self.has_written(e.path)]
         listed = ReadFiles.beside(note.folder) if note.rows and not caller.step else None
         note = replace(note, read=ReadFiles.of(foreign), listed=listed)
