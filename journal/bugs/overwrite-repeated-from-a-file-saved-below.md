@@ -6,7 +6,7 @@
 
 **Cause.** Another query, or a changed file of a function, was always a reason to write again.
 
-**Fix.** The write is refused if that file changed after it and before its try ended, unless an edit or a new run is above it. Runs have the same rule. It costs a refusal if someone else changes the file in that time.
+**Fix.** The write is refused if that file changed after it and before its try ended, unless an edit or a new run is above it. Runs have the same rule. It costs a refusal if someone else changes the file in that time. The first form also refused a listing that had only grown, for any file of progress. Its advice, to put the write in `dl.once`, emptied the table when followed in a retry.
 
 **Still open.** A watermark that the program reads natively or from a server, and an edited retry. A program that takes its window from the clock makes the same calls, and may write again.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The write's files were gone, so it was made again, and nothing asked whose rows had taken their place.
 
-**Fix.** A task's write stands if only its own program has written there since. Otherwise the restart is refused. A receipt does not say whether the other job kept the rows, and to pass over the write would go on with a stranger's rows in a shared staging folder.
+**Fix.** A task's write stands if only its own program has written there since. Otherwise the restart is refused, unless the later writes were its children's, which it starts again. A receipt does not say whether the other job kept the rows, and to pass over the write would go on with a stranger's rows in a shared staging folder.
 
 **Still open.** A retry, and a restart that has begun a new run, still write again, since that is how a table is mended.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Answers were kept, and reads refused, only above a write that replaced rows.
 
-**Fix.** The same holds above a write to a new folder inside a table that was read. Leaving that folder out of the listing would be wrong for a program that skips the write by its own mark.
+**Fix.** Such a write is refused if it would be made again with other rows after the program has read its first ones, unless only its input files differ or it was edited. So the partition keeps its rows.
 
-**Cost.** A run, `iter_batches` or an answer of over 128 KiB in that place needs `dl.once`. The refusal comes when the program reaches the write, so the run has by then been trained again.
+**Tried and undone.** To keep answers and refuse reads above a new partition, as above a write that replaces rows (198d2a60). An independent check (a model) found that a query below a skipped write then got the answer from above it, and that a count stayed old after its partition was written again. It also refused the plain night that trains on `filter(day < today)`, since the filter is applied after the listing.
 
-**Test.** `test_a_query_above_a_new_partition_keeps_its_answer` and `test_rows_from_further_down_are_refused`.
+**Still open.** The read itself sees the new partition, so a sum or a model can include it. A program that skips the write by its own mark must see it, and nothing tells the two apart when they read.
+
+**Test.** `test_a_new_partition_is_not_emptied_by_a_read_above_it`, and `test_a_sound_night_goes_on` for what the first fix broke. `test_a_read_above_a_new_partition_does_not_see_it` is expected to fail.

@@ -218,6 +218,14 @@ def test_merged_rows_may_be_used_after_they_have_replaced_their_table(restart):
     assert not (job := restart(above, "rows.count()")).returncode, job.output
 
 
+@open_bug("equal expressions on two lines count as one place")
+def test_a_query_below_a_skipped_append_sees_its_rows(restart, tmp_path):
+    above = f"""if is_first("appended"):
+    values("out"), {APPEND}
+seen["v"] = values("out")"""
+    assert restart(above).returncode or seen(tmp_path) == {"v": [1, 5]}
+
+
 SOUND = {
     "a partition that is skipped": f'(HERE / "days/day=3").exists() or {NEW_DAY}; seen["v"] = values("days")',
     "a query above and below a skipped partition": f"""known = lambda: values("days")

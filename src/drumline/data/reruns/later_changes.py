@@ -25,7 +25,7 @@ _ADVICE = (
 def check_nothing_came_after(
     new: WriteNote, now: Situation, log: JobLog, read: set[str], tags: list[str]
 ) -> None:
-    """For an overwrite that is to be made again. `read` has the tags of writes read early, `tags` of receipts."""
+    """For an overwrite that comes again. `read` has the tags of writes read early, `tags` of receipts."""
     for at, each in enumerate(now.history):
         old = each.note
         if not each.is_ahead or (old.folder, old.place) != (new.folder, new.place):
