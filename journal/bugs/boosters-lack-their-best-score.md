@@ -6,6 +6,8 @@
 
 **Cause.** The booster is loaded from its trees, which end at the best round.
 
-**Fix.** The saved state also has all scores of the best rounds and of the last, and both `train` and `load_booster` set `best_iteration` and `best_score` as the library does. XGBoost's `train` also gives the booster its `eval_metric`, which no saved model of that library holds. A best round that 0.6.0 ran has its number but no score, since that release did not save whether it kept the score or its negative.
+**Fix.** The saved state also has all scores of the best rounds and of the last, and both `train` and `load_booster` set `best_iteration` and `best_score` as the library does. A best round that 0.6.0 ran has its number but no score, since that release did not save whether it kept the score or its negative.
 
-**Test.** `test_the_booster_has_the_librarys_best_round_and_score` and `test_xgboosts_booster_keeps_its_metrics`.
+**Still open: a fix was undone.** No saved model of XGBoost holds its `eval_metric`, so `train` set that on the returned booster. A whole CI run found that such a booster could not be pickled if a metric needs another parameter, as `quantile` does.
+
+**Test.** `test_the_booster_has_the_librarys_best_round_and_score`. `test_xgboosts_booster_keeps_its_metrics` is expected to fail.

@@ -104,10 +104,6 @@ def train(
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
     booster = boost(gang, trainer, num_boost_round, early_stopping_rounds, obj, custom_metric, shared)
-    metrics = params.get("eval_metric", ())  # No saved model holds them.
-    booster.set_param(
-        [("eval_metric", each) for each in ([metrics] if isinstance(metrics, str) else metrics)]
-    )
     if gang.size > 1:
         _disconnect(gang)
     return booster

@@ -72,6 +72,7 @@ def test_the_booster_has_the_librarys_best_round_and_score(library, patience):
     assert not patience or 0 < returned.best_iteration < 18
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no saved model holds them")
 def test_xgboosts_booster_keeps_its_metrics():
     def fit(gang):
         rows = xgb.DMatrix(*table("training")[:2])
