@@ -118,6 +118,21 @@ def test_a_bare_mapping_gets_its_position_back(path, access):
     assert result.values == [bytes(range(result.steps))]
 
 
+def test_the_loop_may_grow_a_bare_mapping():
+    def fit(gang):
+        scratch, total = mmap.mmap(-1, 16, mmap.MAP_PRIVATE), 0
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                crash_once_saved(gang, "grown", 4)
+                scratch.resize(len(raw := batch["id"].tobytes()))
+                scratch.seek(0)
+                total += scratch.write(raw)
+        return total
+
+    assert (result := train(fit, "grown")).generations == 2
+    assert result.values == [80 * result.steps]
+
+
 @pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="a call that gets it may read it")
 def test_a_bare_mapping_may_be_packed_into(path):
     def fit(gang):

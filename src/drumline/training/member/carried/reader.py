@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import mmap
 import pickle
 from collections.abc import Callable, Iterable, Mapping
 from types import FrameType, FunctionType
@@ -207,8 +208,11 @@ class ChangeReader(StoredUnpickler):
             saved = pickle.loads(change[-1])  # Up to 0.3.0, it is the generator itself.
             random_states.set_state(node.obj, random_states.state_of(saved) if change[0] else saved)
         elif node.may_have_position and read_position(node.obj) is not None:
-            if (position := change[0] if change else node.digest) not in (None, UNKNOWN):
-                node.obj.seek(position)
+            position: Any = change[0] if change else node.digest
+            if position not in (None, UNKNOWN):
+                is_beyond = isinstance(node.obj, mmap.mmap) and position > len(node.obj)  # The loop grew it.
+                if not is_beyond:
+                    node.obj.seek(position)
         elif node.cls in buffers.CLASSES and (state := buffers.state_of(node.obj)) is not None:
             if state != (wanted_state := change[0] if change else node.copy):
                 buffers.set_state(node.obj, wanted_state)
