@@ -10,6 +10,6 @@
 
 **Tried and undone.** To keep answers and refuse reads above a new partition, as above a write that replaces rows (198d2a60). An independent check (a model) found that a query below a skipped write then got the answer from above it, and that a count stayed old after its partition was written again. It also refused the plain night that trains on `filter(day < today)`, since the filter is applied after the listing.
 
-**Still open.** The read itself sees the new partition, so a sum or a model can include it. A program that skips the write by its own mark must see it, and nothing tells the two apart when they read.
+**Still open.** The read itself sees the new partition, so a sum or a model can include it. So does a rank's own read in a run that is trained again. A program that skips the write by its own mark must see it, and nothing tells the two apart when they read.
 
 **Test.** `test_a_new_partition_is_not_emptied_by_a_read_above_it`, and `test_a_sound_night_goes_on` for what the first fix broke. `test_a_read_above_a_new_partition_does_not_see_it` is expected to fail.

@@ -197,6 +197,31 @@ def test_it_stands_for_the_same_input(restart, tmp_path, merge):
     assert not (job := restart(merge)).returncode and rows_in(tmp_path) == [1, 5], job.output
 
 
+@open_bug("another job's table may be one that the program only looks up")
+def test_nor_for_a_partition_that_another_job_has_added(restart, tmp_path):
+    code = f"import drumline as dl; dl.range(1).select(v='id').write_parquet('{tmp_path}/in/late')"
+    above = f'is_first("began") or subprocess.run([sys.executable, "-c", {code!r}], env=WITHOUT_JOB)\n'
+    assert restart(above + MERGES["a query"]).returncode or rows_in(tmp_path) == [0, 1, 5]
+
+
+@open_bug("nothing shows that the answer is only printed")
+def test_a_count_of_the_table_and_its_grown_input_may_be_printed(restart):
+    job = restart(f'{ARRIVES}print(dl.concat([read("out"), read("in")]).count()); {APPEND}')
+    assert not job.returncode, job.output
+
+
+@open_bug("the call is taken for the oldest of its writes, so the newer one stays ahead")
+def test_a_second_restart_passes_a_write_that_the_first_made_again(shared_cluster, tmp_path):
+    arrive(tmp_path, a=[1])
+    program = f"""{ARRIVES.replace(" or ", ' or is_first("came") and ')}write(read("in"), "table")
+write(read("table"), "copy"), point("first")
+append(dl.range(1).select(v="id"), "table"), point("second")
+seen["v"] = values("copy")
+"""
+    job = run(shared_cluster, tmp_path, program, "loss", "first second")
+    assert not job.returncode, job.output
+
+
 @open_bug("an answer has no record of what its functions used")
 def test_a_retry_keeps_no_answer_past_an_edit_of_its_functions_file(restart, tmp_path):
     above = f"""(HERE / "rate").write_text("1" if is_first("began") else "2")

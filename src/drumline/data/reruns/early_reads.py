@@ -175,5 +175,5 @@ def grown_input_error(folder: str) -> ResumeError:
         f"this code is running again, and has other input than when it wrote {folder}. The rows from before "
         "that write are gone, so the new input would be left out. List the input as in files = "
         'dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To go on now, move the new '
-        "files away until a retry has ended"
+        "files away or put changed ones back, delete any folder in which they were staged, and retry"
     )

@@ -18,7 +18,8 @@ from drumline.runtime.reruns.uses import is_sent
 
 _ADVICE = (
     "Nothing was written. To go on now, take the write out of the script, and retry. A retry that still has "
-    "it, even in dl.once, may replace those rows. For later jobs, put it in dl.once, with what it depends on"
+    "it, even in dl.once, may replace those rows. For later jobs, make it in the program, in dl.once with "
+    "what it depends on"
 )
 
 
