@@ -10,7 +10,7 @@
 
 **Fix.** A reloaded best model and a baseline are both another module of the same class in the same variable, so only the user knows which to save. The run is refused as its function returns if no variable or attribute of a calling function holds the fitted module any longer, and one of those that did holds a module of that class and shape with other weights. `gang.track(model=...)` then says which to save. A variable called `model` is followed, as before.
 
-**Cost.** A program of 0.6.0 that reuses the variable so needs that line. The refusal comes after training, since nothing shows it earlier, and a resume goes on from the last checkpoint.
+**Cost.** A program of 0.6.0 that reuses the variable so needs that line. The refusal comes after training, since nothing shows it earlier, and before the final checkpoint. An independent check (a model) added the advised line and retried its job, which then trained from step 0 as any edited run does. So the message also advises `resume=True`, which goes on from the last checkpoint.
 
 **What is left.** While a second variable or attribute still holds the fitted module, that one is saved. The function has then kept both, as if it had loaded the best one into a new variable.
 

@@ -126,6 +126,20 @@ def test_a_tracked_sum_of_equal_fractions_is_not_halved():
         assert sum(adding_up("equal fractions", lambda gang, ids: len(ids) / 8, 2, 1)().values) == 25
 
 
+@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="between two averagings, it looks like a sum")
+def test_weights_that_are_averaged_once_an_epoch_need_no_naming():
+    def fit(gang, epochs):
+        gang.track(weights=(weights := np.zeros(1)))
+        for epoch in gang.epochs(epochs):
+            for batch in epoch.batches(10):
+                weights -= 0.1 * (weights - batch["id"].mean() / 7)
+            weights[:] = gang.all_reduce(weights.copy()) / gang.size
+
+    train = partial(dl.train, data=dl.range(100), name="local steps", checkpoint_every=3)
+    train(partial(fit, epochs=1), workers=1)
+    train(partial(fit, epochs=2), workers=2, resume=True, changed=["workers"])
+
+
 class Decay:
     def rate(self, gang):
         return 1 - (gang.step + 1) / 12

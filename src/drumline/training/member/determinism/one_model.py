@@ -122,9 +122,10 @@ class OneModel:
             )
         if own := [name for name in names if ("copied", name) in self._offered]:
             raise ResumeError(
-                f"{some_of(own)} came to differ between {ranks}, so each rank has its own, but with other "
-                "workers all began with rank 0's. A sum over the ranks would be wrong. To go on all the "
-                f"same, pass changed={[*self._changed, *own]} to train. Or keep the number of workers"
+                f"{some_of(own)} came to differ between {ranks}, and with other workers all began with rank "
+                "0's. If that is a rank's own sum, its total would be wrong, so keep the number of workers. "
+                "If it is part of the model, as weights that are averaged now and then are, pass "
+                f"changed={[*self._changed, *own]} to train"
             )
         if names:
             raise GangFailedError(

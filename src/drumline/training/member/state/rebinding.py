@@ -56,10 +56,12 @@ class Holders:
             if any(self._is_first(each) for _, each in held):
                 continue
             if keys := [key for key, each in held if self._is_rival(_bare(each))]:
+                holder = repr(keys[0]) if isinstance(keys[0], str) else "an entry of a container"
                 raise GangFailedError(
-                    f"{keys[0]!r} held the module that was fitted, and now holds one with other weights, so "
+                    f"{holder} held the module that was fitted, and now holds one with other weights, so "
                     f"it is not clear which to save. Call gang.track({self._name}=...) with the one to save "
-                    "at the function's end, or give the other a variable of its own"
+                    "at the function's end, or give the other a variable of its own. To go on from a named "
+                    "run's last checkpoint after that edit, also pass resume=True to train"
                 )
 
     def _is_first(self, value: Any) -> bool:
