@@ -233,6 +233,11 @@ def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulat
         run(True)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="those past the limit are kept only as their sum")
+def test_any_number_of_weighted_results_may_be_accumulated():
+    assert dl.train(lambda gang: many_results(gang, 2**19, -1), dl.range(13), workers=2).values[0] < 1e-5
+
+
 @pytest.mark.parametrize("way", ["autograd", "func"])
 def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
     def fit(gang):
