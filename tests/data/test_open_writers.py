@@ -82,6 +82,24 @@ def test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened(shar
     assert "closed: 5" in output and "open.csv may be half written" in output
 
 
+@pytest.mark.xfail(strict=True, reason="it passes for a fork")
+def test_a_command_that_has_inherited_the_file_is_its_writer(shared_cluster, tmp_path):
+    program = f"""
+    import subprocess, drumline as dl
+    with open(path := "{tmp_path}/export.csv", "w") as file:
+        print("n\\n1", file=file, flush=True)
+        child = subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=file, preexec_fn=lambda: None)
+    try:
+        print(dl.read_csv(path).count())
+    except dl.InputError as error:
+        print(error)
+    child.communicate()
+    """
+    assert (
+        "export.csv may be half written" in shared_cluster.cli("submit", shared_cluster.write(program)).stdout
+    )
+
+
 @pytest.mark.xfail(
     strict=True, raises=dl.InputError, reason="only a submitted program notes what forks inherit"
 )
