@@ -10,6 +10,8 @@
 
 Sparing all forks would be shorter, but would read the half of a file that a fork has opened itself. `/proc` does not say who opened a descriptor.
 
+The first version spared any child. A second check (a model) then read one of three rows of a file that a command was writing, since `preexec_fn` runs the hook too. A child that has called `exec` is now a writer (`test_a_command_that_has_inherited_the_file_is_its_writer`).
+
 **Still open.** A program that is not submitted is refused as before. Its hook would have to come with `import drumline`, and so run in each fork of a node or a gang's member too. There was no time to show that this is safe.
 
 **Test.** `test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened`. `test_so_does_any_programs_fork` is an expected failure.

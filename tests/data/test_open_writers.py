@@ -82,7 +82,6 @@ def test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened(shar
     assert "closed: 5" in output and "open.csv may be half written" in output
 
 
-@pytest.mark.xfail(strict=True, reason="it passes for a fork")
 def test_a_command_that_has_inherited_the_file_is_its_writer(shared_cluster, tmp_path):
     program = f"""
     import subprocess, drumline as dl

@@ -5,7 +5,7 @@ import os
 import stat
 from collections.abc import Iterator
 
-from drumline.linux import descendants
+from drumline.linux import descendants, stat_of
 
 _open_at_forks: set[str] = set()
 
@@ -21,11 +21,11 @@ def watch_forks() -> None:
 
 
 def is_own(path: str) -> bool:
-    """Whether this program has it open, or had when it forked and a child still has."""
+    """Whether this program has it open, or had when it forked and a fork still has."""
     path = os.path.realpath(path)
     for pid in ["self", *(descendants([os.getpid()]) if path in _open_at_forks else ())]:
         with contextlib.suppress(OSError):  # It has ended.
-            if path in written_by(str(pid)):
+            if path in written_by(str(pid)) and (pid == "self" or stat_of(pid).is_fork):
                 return True
     return False
 
