@@ -6,7 +6,7 @@
 
 **Cause.** After a restart, a query or a write whose table had since been replaced was kept whatever its other input was. Only a write's own files were compared, and not those behind a staged table.
 
-**Fix.** Both are refused if this attempt has brought other files to them, directly or through its own writes. Files that it has all fetched itself pass in a query, since their times are always new. It costs a refusal for a query that only prints such a join, or that joins a file which the program saves further down.
+**Fix.** Both are refused if this attempt has brought other files to them, directly or through its own writes. A query's files count by their paths, since comparing times refused every program that downloads today's file again. Files that it has all fetched itself pass too. It costs a refusal for a query that only prints such a join, or stands above an unfinished run, or whose consumed input is partly deleted.
 
 **Still open.** Input that another job has added with `write_parquet` passes, as a later check found, and there was no time to tell it from that job's append to the table itself. A query's files that the program fetches anew may have grown too. And a retry keeps an answer although a file or a ref of its function has changed, since an answer has no record of what its functions used. There was no time to add one.
 

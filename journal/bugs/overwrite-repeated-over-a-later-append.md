@@ -8,6 +8,6 @@
 
 **Fix.** A task's write stands if only its own program has written there since. Otherwise the restart is refused, unless the later writes were its children's, which it starts again. A receipt does not say whether the other job kept the rows, and to pass over the write would go on with a stranger's rows in a shared staging folder.
 
-**Still open.** A retry, and a restart that has begun a new run, still write again, since that is how a table is mended.
+**Still open.** A retry, and a restart that has begun a new run, still write again, since that is how a table is mended. So does a program that skips its child by a mark, which `test_nor_over_the_append_of_a_child_that_a_mark_skips` shows.
 
 **Test.** `test_an_overwrite_is_not_made_again_over_another_jobs_append`, whose retry is an expected failure, and `test_nor_is_a_tasks_over_its_programs_append`.

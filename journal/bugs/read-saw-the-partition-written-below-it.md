@@ -6,7 +6,7 @@
 
 **Cause.** Answers were kept, and reads refused, only above a write that replaced rows.
 
-**Fix.** Such a write is refused if it would be made again with other rows after the program has read its first ones, unless only its input files differ or it was edited. So the partition keeps its rows.
+**Fix.** Such a write is refused if it would be made again with other values after the program has read its first rows, unless an edit or a new run is above it. So the partition is not emptied. Refusing every repeat there stopped retries whose read had filtered the partition out.
 
 **Tried and undone.** To keep answers and refuse reads above a new partition, as above a write that replaces rows (198d2a60). An independent check (a model) found that a query below a skipped write then got the answer from above it, and that a count stayed old after its partition was written again. It also refused the plain night that trains on `filter(day < today)`, since the filter is applied after the listing.
 

@@ -105,6 +105,12 @@ def test_an_overwrite_is_not_made_again_over_another_jobs_append(restart, tmp_pa
     assert is_refused(job) and rows_in(tmp_path) == [1, 9], job.output
 
 
+@open_bug("the program might start that child again")
+def test_nor_over_the_append_of_a_child_that_a_mark_skips(restart, tmp_path):
+    restart('WITHOUT_JOB = os.environ; write(read("in"), "out"); another_job_appends("out")')
+    assert rows_in(tmp_path) == [1, 9]
+
+
 def test_nor_is_a_tasks_over_its_programs_append(shared_cluster, tmp_path):
     program = f"""import drumline as dl, os, pathlib, time
 top = pathlib.Path("{tmp_path}")
@@ -172,6 +178,7 @@ append(dl.range(1).map_batches(rate, schema=dict(v=pl.Int64)), "out")"""
 
 ARRIVES = 'is_first("began") or pl.DataFrame(dict(v=[2])).write_parquet(HERE / "in/b.parquet")\n'
 FETCHES = 'shutil.copytree(HERE / "in", HERE / "copy", copy_function=shutil.copy, dirs_exist_ok=True)\n'
+TODAYS = 'pl.DataFrame(dict(v=[5])).write_parquet(HERE / "in/today.parquet")\n'
 NEW = 'new = read({}).join(read("out"), on="v", how="anti")\n'
 BY_QUERY = 'append(dl.from_polars(new.collect()), "out")'
 BY_WRITE = 'write(new, "new"); append(read("new"), "out")'
@@ -190,8 +197,8 @@ def test_an_old_merge_does_not_stand_for_input_that_has_grown(restart, tmp_path,
 
 @pytest.mark.parametrize(
     "merge",
-    [*MERGES.values(), FETCHES + NEW.format("'copy'") + BY_QUERY],
-    ids=[*MERGES, "a query of files that are fetched again"],
+    [*MERGES.values(), FETCHES + NEW.format("'copy'") + BY_QUERY, TODAYS + MERGES["a query"]],
+    ids=[*MERGES, "a query of files that are fetched again", "or just one of them"],
 )
 def test_it_stands_for_the_same_input(restart, tmp_path, merge):
     assert not (job := restart(merge)).returncode and rows_in(tmp_path) == [1, 5], job.output
@@ -324,3 +331,10 @@ for _ in range(2):
 """
     job = run(shared_cluster, tmp_path, program, "loss", "")
     assert "would delete those rows" in job.output and rows_in(tmp_path) == [0, 1], job.output
+
+
+def test_a_table_that_was_begun_without_a_key_may_be_updated_under_one(restart, tmp_path):
+    above = '(HERE / "state").exists() or write(dl.from_polars(pl.select(v=1)), "state")'
+    below = """dl.once("update", lambda: write(dl.from_polars(read("state").collect() * 2), "state"))
+seen["v"] = values("state")"""
+    assert not (job := restart(above, below, "retry")).returncode and seen(tmp_path) == {"v": [2]}, job.output

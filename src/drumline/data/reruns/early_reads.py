@@ -70,13 +70,14 @@ class EarlyReads:
         ahead = {each.note.tag for each in history.writers_ahead(reads, caller)}
         tables = {each.source for each in reads.inputs if each.tag in ahead}
         others = [each for each in reads.inputs if each.source not in tables]
-        if any(not (each.tag or each.is_fetched or each.digest in answer.inputs) for each in others):
+        if any(not (e.tag or e.is_fetched or answer.inputs & {e.digest, e.shape}) for e in others):
             return True
         old = {form[:MARK_DIGITS] for form in answer.inputs} & history.notes.keys()
         return history.has_new_origin((each.tag for each in others), old, caller)
 
     def record(self, caller: Caller, question: str, reads: Reads, pickled: bytes | None) -> None:
         inputs = set(self._history.forms_of(reads.inputs[:MOST_INPUTS]))
+        inputs |= {each.shape for each in reads.inputs[:MOST_INPUTS] if not each.tag}
         self._new.append((reads.folders, Answer(question, caller.place, inputs, pickled)))
 
     def take_answers(self, folder: str) -> list[Answer]:
@@ -175,5 +176,5 @@ def grown_input_error(folder: str) -> ResumeError:
         f"this code is running again, and has other input than when it wrote {folder}. The rows from before "
         "that write are gone, so the new input would be left out. List the input as in files = "
         'dl.once("input", lambda: sorted(glob.glob(...))), and read only those. To go on now, move the new '
-        "files away or put changed ones back, delete any folder in which they were staged, and retry"
+        "files away and retry. If they have been staged, take the finished writes out of the script too"
     )

@@ -39,8 +39,8 @@ def check_nothing_came_after(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"
             )
-        has_only_other_input = (old.steps, old.rows) == (new.steps, new.rows) and old.inputs != new.inputs
-        if old.tag in read and old.exact and old.above == new.above and not has_only_other_input:
+        has_other_values = (old.steps, old.rows) != (new.steps, new.rows) and not log.has_begun_run
+        if old.tag in read and old.exact and old.above == new.above and has_other_values:
             raise ResumeError(
                 f"write_parquet: this code is running again, and has read the rows that this call wrote to "
                 f"{new.folder}. It would now give other rows, which may stem from those. {_ADVICE}"
@@ -65,7 +65,7 @@ def _is_followed_only_by_children(write: Earlier, now: Situation, log: JobLog, t
 def _saved_below(old: WriteNote, new: WriteNote, log: JobLog) -> str:
     """A file that may make the new write differ, and that changed after the old one while its try lasted."""
     read = files.changed({name: each for name, each in inputs_in(old.uses).items() if "*" not in name})
-    has_only_grown = old.steps == new.steps and old.outside <= new.outside
+    has_only_grown = old.steps == new.steps and old.outside < new.outside
     read += glances.read_files() if old.exact not in ("", new.exact) and not has_only_grown else []
     written_at = old.interval.end
     until = end_after(log, written_at).at if written_at < last_end() else clock.of_host(fresh.began_at())

@@ -264,6 +264,7 @@ def _same_plain_write(
             return each
     if found := next((each for each in ahead if _has_begun_its_input(each, new, now)), None):
         return found
+    keyed = [each for each in keyed if each.note.replaces_rows]  # One that began the table read none of it.
     from_memory = [e for e in [*ahead, *keyed] if e.note.rows and e.note.place.step == new.place.step]
     if not new.rows or not from_memory or any(each.note.rows == new.rows for each in from_memory):
         return None
