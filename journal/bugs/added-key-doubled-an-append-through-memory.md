@@ -12,3 +12,5 @@ that a key helps only later jobs. The cost: a retry that adds a key to an overwr
 program has opened that table, as it is without the key.
 
 **Test.** `tests/data/engine/test_added_keys.py`.
+
+**Narrowed.** A later check found that the first keyed update of a table was refused if the program had begun that table without a key. So a write that began its table no longer counts. If that write was itself the append, a key still doubles it: `test_a_first_append_through_memory_is_not_doubled_by_a_key` is expected to fail.

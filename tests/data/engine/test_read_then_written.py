@@ -5,7 +5,7 @@ import pytest
 
 from tests.data.engine.test_backfills import arrive, rows_in
 from tests.data.engine.test_open_restart_bugs import is_refused, seen
-from tests.data.engine.test_stopped_programs import run
+from tests.data.engine.test_stopped_programs import retry, run
 from tests.training.test_rerun_gaps import open_bug
 
 HELPERS = """import shutil, subprocess
@@ -338,3 +338,14 @@ def test_a_table_that_was_begun_without_a_key_may_be_updated_under_one(restart, 
     below = """dl.once("update", lambda: write(dl.from_polars(read("state").collect() * 2), "state"))
 seen["v"] = values("state")"""
     assert not (job := restart(above, below, "retry")).returncode and seen(tmp_path) == {"v": [2]}, job.output
+
+
+@open_bug("it looks like an update of a table that another call has begun")
+def test_a_first_append_through_memory_is_not_doubled_by_a_key(shared_cluster, tmp_path):
+    above = """def add():
+    old = [read("state").collect()] if (HERE / "state").exists() else []
+    write(dl.from_polars(pl.concat([*old, pl.select(v=1)])), "state")
+
+add() if is_first("began") else dl.once("add", add)"""
+    job = retry(shared_cluster, tmp_path, f'{above}\npoint("a"); seen["v"] = values("state")', "a", True)
+    assert job.returncode or seen(tmp_path) == {"v": [1]}, job.output
