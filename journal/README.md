@@ -227,6 +227,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An independent check of copies, priorities, drains and backups](independent-check-of-copies.md)
 - [A check with ordinary programs](ordinary-programs.md)
 - [0.6.0, checked against its promises](promises-of-0.6.md)
+- [The nightly job under resets](nightly-under-resets.md)
 - [The arguments for open bugs, checked](check-of-open-bugs.md)
 - [The code, read against what it relies on](dependencies.md)
 - [The time that CI takes](ci-time.md)
