@@ -14,4 +14,6 @@
 
 **What is left.** While a second variable or attribute still holds the fitted module, that one is saved. The function has then kept both, as if it had loaded the best one into a new variable.
 
+If a helper makes, fits and returns the module, no variable of its caller held it during `fit`. The last weights are then saved in silence. An independent check (a model) found this too late for an attempt. `test_a_best_model_replaces_the_one_that_a_helper_made_and_fitted` is expected to fail.
+
 **Test.** `test_another_module_in_the_fitted_ones_place_is_refused` and the two below it. `test_code_below_lightnings_fit_leaves_the_trained_model_saved` has what must go on working. The refusal of a baseline is expected to fail in `test_a_baseline_may_be_scored_in_the_fitted_modules_variable`.

@@ -289,6 +289,20 @@ def test_another_module_in_the_fitted_ones_place_is_refused(case):
         train(locals()[case])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no variable of the caller held it in fit")
+def test_a_best_model_replaces_the_one_that_a_helper_made_and_fitted():
+    def fitted(gang):
+        trainer(gang, 2).fit(model := line())
+        return model
+
+    def fit(gang):
+        model = fitted(gang)
+        model = best_like(model)
+
+    train(fit, name="after-a-helper")
+    assert dl.load_checkpoint("after-a-helper").state["model"]["slope"] == 7
+
+
 @pytest.mark.xfail(strict=True, raises=dl.GangFailedError, reason="it looks like a reloaded best model")
 def test_a_baseline_may_be_scored_in_the_fitted_modules_variable():
     def fit(gang):
