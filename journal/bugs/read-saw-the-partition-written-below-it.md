@@ -13,3 +13,5 @@
 **Still open.** The read itself sees the new partition, so a sum or a model can include it. So does a rank's own read in a run that is trained again. A program that skips the write by its own mark must see it, and nothing tells the two apart when they read.
 
 **Test.** `test_a_new_partition_is_not_emptied_by_a_read_above_it`, and `test_a_sound_night_goes_on` for what the first fix broke. `test_a_read_above_a_new_partition_does_not_see_it` is expected to fail.
+
+An exception for writes below a new run was undone. An independent check (a model) showed that a run which sees the partition starts anew, so one restart emptied it again (`test_nor_below_a_run_that_starts_anew_on_it`). So a partition that such a run's model would score anew is refused.

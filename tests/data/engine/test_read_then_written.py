@@ -47,6 +47,12 @@ def test_a_new_partition_is_not_emptied_by_a_read_above_it(restart, tmp_path, so
     assert is_refused(job) and pl.read_parquet(tmp_path / new)["v"].to_list() == [1], job.output
 
 
+def test_nor_below_a_run_that_starts_anew_on_it(restart, tmp_path):
+    new = 'write(read("in").filter(~c("v").is_in(values("days"))), "days/day=3")'
+    job = restart(f'dl.train(total, read("days"), workers=1); {new}')
+    assert is_refused(job) and pl.read_parquet(tmp_path / "days/day=3")["v"].to_list() == [1], job.output
+
+
 @open_bug("a read that filters the partition out, or follows its skipped write, looks the same")
 @pytest.mark.parametrize(
     "use",
@@ -192,6 +198,16 @@ MERGES = {
 @pytest.mark.parametrize("merge", MERGES.values(), ids=MERGES)
 def test_an_old_merge_does_not_stand_for_input_that_has_grown(restart, tmp_path, merge):
     job = restart(ARRIVES + merge)
+    assert is_refused(job) and rows_in(tmp_path) == [1, 5], job.output
+
+
+def test_nor_for_a_file_that_has_grown_in_place(restart, tmp_path):
+    (tmp_path / "inbox.csv").write_text("v\n1\n")
+    pl.DataFrame({"v": [5]}).write_csv(tmp_path / "inbox-old.csv")
+    above = """is_first("began") or (HERE / "inbox.csv").write_text("v\\n1\\n2\\n")
+new = dl.read_csv(HERE / "inbox*.csv").join(read("out"), on="v", how="anti")
+"""
+    job = restart(above + BY_QUERY)
     assert is_refused(job) and rows_in(tmp_path) == [1, 5], job.output
 
 

@@ -80,7 +80,7 @@ class InputFiles(NamedTuple):
     """Those of one source that one write has left, or that Drumline did not write."""
 
     tag: str
-    shape: str  # A digest of their folders and sizes, or without a tag of their paths.
+    shape: str  # A digest of their sizes and folders, or without a tag their paths.
     digest: str  # Of their paths, sizes and times.
     source: int
     is_fetched: bool  # All of them are newer than this process, which may have fetched the same rows again.
@@ -181,7 +181,7 @@ def inputs_of(sources: Iterable[list[File]]) -> list[InputFiles]:
             tag,
             quick_digest([(os.path.dirname(file.path), file.size) for file in own])
             if tag
-            else quick_digest([file.path for file in as_noted(own)]),
+            else quick_digest([(file.path, file.size) for file in as_noted(own)]),
             quick_digest([file[: 4 if isinstance(file.version, str) else 3] for file in as_noted(own)]),
             at,
             min(file.modified_ns for file in own) >= began_ns,

@@ -39,7 +39,7 @@ def check_nothing_came_after(
                 f"write_parquet: this code is running again, and another write to {new.folder} has followed "
                 f"its own. To make its own again would delete those rows. {_ADVICE}"
             )
-        has_other_values = (old.steps, old.rows) != (new.steps, new.rows) and not log.has_begun_run
+        has_other_values = (old.steps, old.rows) != (new.steps, new.rows)
         if old.tag in read and old.exact and old.above == new.above and has_other_values:
             raise ResumeError(
                 f"write_parquet: this code is running again, and has read the rows that this call wrote to "
