@@ -228,6 +228,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A check with ordinary programs](ordinary-programs.md)
 - [0.6.0, checked against its promises](promises-of-0.6.md)
 - [The nightly job under resets](nightly-under-resets.md)
+- [A recorded history of 0.7.0](recorded-history-of-0.7.md)
 - [The arguments for open bugs, checked](check-of-open-bugs.md)
 - [The code, read against what it relies on](dependencies.md)
 - [The time that CI takes](ci-time.md)

@@ -365,3 +365,32 @@ def test_a_first_append_through_memory_is_not_doubled_by_a_key(shared_cluster, t
 add() if is_first("began") else dl.once("add", add)"""
     job = retry(shared_cluster, tmp_path, f'{above}\npoint("a"); seen["v"] = values("state")', "a", True)
     assert job.returncode or seen(tmp_path) == {"v": [1]}, job.output
+
+
+REFUSED_THOUGH_SOUND = {
+    "a joined file that is saved below the append": f"""side = HERE / "side.csv"
+side.exists() or side.write_text("v\\n5\\n")
+read("out").join(dl.read_csv(side), on="v").count(); {APPEND}; side.write_text("v\\n5\\n1\\n")""",
+    "a named sweep beside a listing": """import glob
+inputs, best = glob.glob(f"{HERE}/*.csv"), f"{HERE}/best.txt"
+def fit(gang):
+    os.path.exists(best)
+    return total(gang)
+for i in range(3):
+    dl.train(fit, read("out"), workers=1, name=f"{HERE.name}-{i}"), (HERE / "best.txt").write_text("")
+    i == 1 and point("lost")""",
+}
+
+
+@open_bug("it looks like new input, or like a mark")
+@pytest.mark.parametrize("program", REFUSED_THOUGH_SOUND.values(), ids=REFUSED_THOUGH_SOUND)
+def test_a_file_that_the_program_saves_further_down_is_no_obstacle(restart, program):
+    assert not (job := restart(program)).returncode, job.output
+
+
+@open_bug("a rank's reads are not compared with the writes below its run")
+def test_a_rank_of_an_edited_run_does_not_see_a_new_partition(restart, tmp_path):
+    above = f"""more = 100 if is_first("began") else 200
+fit = lambda gang: more + read("days").select(c("v").sum()).collect().item()
+seen["v"] = dl.train(fit, workers=1).values[0]; {NEW_DAY}"""
+    assert restart(above, way="retry").returncode or seen(tmp_path) == {"v": 210}
