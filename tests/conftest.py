@@ -114,3 +114,10 @@ def connected(shared_cluster):
         patch.setenv("DRUMLINE_DIR", str(shared_cluster.dir))
         with dl.connect():
             yield shared_cluster
+
+
+@pytest.fixture
+def unraced(monkeypatch):
+    """For tests that count a function's calls. On a busy host, a slow task would be run again."""
+    for name in "OVERDUE_S", "OVERDUE_WITHOUT_PEERS_S":
+        monkeypatch.setattr(f"drumline.data.scheduler.stragglers.{name}", 600)

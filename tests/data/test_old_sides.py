@@ -313,6 +313,7 @@ def test_two_programs_get_disjoint_sides_after_an_unordered_function_and_another
     assert pl.concat([side(0), side(1)])["id"].sort().to_list() == list(range(9000))
 
 
+@pytest.mark.usefixtures("unraced")
 def test_a_split_calls_a_materialized_function_again_only_once_and_keeps_its_sides(tmp_path):
     def noted(frame):
         with open(tmp_path / "calls", "a") as calls:

@@ -419,11 +419,8 @@ def test_a_run_takes_a_column_that_has_a_value_in_one_block_of_hundreds(monkeypa
     ]
 
 
-def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path, monkeypatch):
-    # On a busy host, a slow task would be run twice.
-    monkeypatch.setattr("drumline.data.scheduler.stragglers.OVERDUE_S", 600)
-    monkeypatch.setattr("drumline.data.scheduler.stragglers.OVERDUE_WITHOUT_PEERS_S", 600)
-
+@pytest.mark.usefixtures("unraced")
+def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
     def noted(frame):
         with open(tmp_path / "calls", "a") as calls:
             calls.write(".")

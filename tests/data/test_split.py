@@ -60,6 +60,7 @@ def test_no_order_and_no_other_column_moves_a_row(before):
         assert ids(halves(before(dl.range(9000, 3), at))[at]) == ids(halves(dl.range(9000))[at])
 
 
+@pytest.mark.usefixtures("unraced")
 def test_a_split_calls_no_function_again(tmp_path):
     def noted(frame):
         with open(tmp_path / "calls", "a") as calls:

@@ -87,6 +87,7 @@ def test_names_types_and_selectors_are_as_in_polars(connected, monkeypatch, tmp_
         assert_frame_equal(query(untyped).collect(), query(ROWS))
 
 
+@pytest.mark.usefixtures("unraced")
 def test_an_input_runs_once_however_many_windows_read_it(connected, monkeypatch, tmp_path):
     def noted(rows):
         with open(tmp_path / "seen", "a") as log:

@@ -110,6 +110,7 @@ def test_a_sample_finds_the_side_that_a_filter_made_small():
     assert [stage.rows for stage in stages if "broadcast" in stage.name] == [900]
 
 
+@pytest.mark.usefixtures("unraced")
 def test_a_function_is_not_called_for_a_sample(tmp_path):
     def noted(frame):
         with (tmp_path / "rows").open("a") as file:

@@ -367,6 +367,7 @@ def test_a_function_that_expands_a_thousandfold_gets_small_frames():
     assert largest <= 3 * sizes.FRAME_BYTES
 
 
+@pytest.mark.usefixtures("unraced")
 def test_a_shared_subplan_runs_once(tmp_path):
     def note(frame):
         with open(tmp_path / "calls", "a") as calls:
@@ -431,6 +432,7 @@ def test_streaming_makes_little_more_than_is_taken(tmp_path):
     batches.close()
 
 
+@pytest.mark.usefixtures("unraced")
 def test_a_user_error_comes_once_with_its_traceback(tmp_path):
     def broken(frame):
         with open(tmp_path / "calls", "a") as calls:
