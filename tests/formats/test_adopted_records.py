@@ -3,11 +3,11 @@
 from pathlib import Path
 
 import msgspec
+from drumline.runtime.reruns.tries import EndNote
 
 from drumline.control import schema
 from drumline.protocol.backup_messages import RunDescription
 from drumline.protocol.types import Artifact
-from drumline.runtime.reruns.tries import EndNote
 
 FIXTURE = Path(__file__).with_name("adopted-records-1.bin")
 KEY, SAVED = "a" * 24, Artifact("r3", 0, 10, True, "root")

@@ -3,16 +3,11 @@
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
-
-from drumline.control import schema
 from drumline.data.old.writes import OldWriteNote as WriteNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.queries import KeptQuery, QueriesNote
-from drumline.protocol.types import Artifact
 from drumline.runtime.reruns.old_names import LoadNote, OldOnceNote, WarmRunNote
 from drumline.runtime.reruns.once import OnceNote
-from drumline.training.checkpoints.format import Position
 from drumline.training.old.notes import (
     Code,
     Load,
@@ -20,8 +15,13 @@ from drumline.training.old.notes import (
 )
 from drumline.training.old.notes import OldNote as TrainNote
 from drumline.training.old.notes import OldUsesNote as UsesNote
-from drumline.training.repeats import StepRecord
 from drumline.training.reruns.trials import FirstStepsNote
+from msgspec.structs import replace
+
+from drumline.control import schema
+from drumline.protocol.types import Artifact
+from drumline.training.checkpoints.format import Position
+from drumline.training.repeats import StepRecord
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")
 RUN = schema.RunRecord(

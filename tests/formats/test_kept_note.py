@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import msgspec
-
 from drumline.data.reruns.kept_work import KeptNote
 from drumline.runtime.reruns.uses import Uses
 

@@ -3,8 +3,6 @@
 from pathlib import Path
 
 import msgspec
-
-from drumline.data.lake.states import SnapshotNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.runtime.reruns.once import OnceNote
 from drumline.runtime.reruns.places import Place, Round
@@ -12,6 +10,8 @@ from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.tries import EndNote
 from drumline.runtime.reruns.uses import Uses
 from drumline.training.reruns.notes import CallNote, Rows, UsesNote
+
+from drumline.data.lake.states import SnapshotNote
 
 FIXTURE = Path(__file__).with_name("stored-calls-1.bin")
 ROUND, KEYS, FILES = Round("values", "counts/bounds", False), ("day 1",), {"rates.csv": "digest"}

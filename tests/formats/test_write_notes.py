@@ -3,12 +3,7 @@
 from pathlib import Path
 
 import msgspec
-
-from drumline.control.schema import JobRecord
-from drumline.data.io.receipts import GangMark, Receipt, Spread, receipt_at
-from drumline.data.io.written_names import WriteId
 from drumline.data.lake.other_writers import MeansNote
-from drumline.data.lake.states import SnapshotNote
 from drumline.data.reruns.clock_readings import Interval, Reading
 from drumline.data.reruns.early_reads import Answer, AnswersNote
 from drumline.data.reruns.held_rows import HeldNote
@@ -25,6 +20,11 @@ from drumline.runtime.reruns.places import Round
 from drumline.runtime.reruns.timeline import Entry
 from drumline.runtime.reruns.uses import Uses
 from drumline.training.reruns.notes import UsesNote
+
+from drumline.control.schema import JobRecord
+from drumline.data.io.receipts import GangMark, Receipt, Spread, receipt_at
+from drumline.data.io.written_names import WriteId
+from drumline.data.lake.states import SnapshotNote
 
 PLACE = Place(("clean",), Step(7, 0, 12, 1, 1), Round("values", "counts", True), "lines")
 NOTES = [

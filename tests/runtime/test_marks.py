@@ -3,9 +3,9 @@
 import os
 
 import pytest
-
 from drumline.runtime.reruns import files
 from drumline.runtime.reruns.node_builds import has_changed
+
 from tests.support.waiting import wait_for
 
 SIZE = files.SMALL_BYTES + 1

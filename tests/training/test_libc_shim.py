@@ -8,9 +8,9 @@ import sys
 from unittest.mock import Mock
 
 import pytest
+from drumline.runtime.reruns import file_watcher
 
 from drumline import libc_shim, seccomp
-from drumline.runtime.reruns import file_watcher
 from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.training.test_rerun_files import FILES
 from tests.training.test_retry_edits import submit  # noqa: F401

@@ -8,8 +8,8 @@ import threading
 import xmlrpc.server
 
 import pytest
-
 from drumline.runtime.reruns import fresh
+
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.waiting import wait_for
 from tests.training.restarting import answer_of

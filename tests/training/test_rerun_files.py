@@ -9,8 +9,8 @@ import py_compile
 import threading
 
 import pytest
-
 from drumline.runtime.reruns import file_watcher
+
 from tests.training.restarting import answer_of
 from tests.training.test_retry_edits import submit  # noqa: F401
 

@@ -7,9 +7,9 @@ import time
 from types import SimpleNamespace
 
 import pytest
-
 from drumline.runtime.reruns import fresh, places
 from drumline.training.reruns.values import Parted
+
 from tests.training.restarting import PRELUDE, answer_of
 
 TOTAL = sum(range(100))

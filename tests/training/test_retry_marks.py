@@ -8,8 +8,8 @@ from unittest import mock
 
 import polars as pl
 import pytest
-
 from drumline.runtime.reruns import file_watcher
+
 from tests.support.waiting import wait_for
 from tests.training.restarting import PRELUDE
 from tests.training.test_rerun_files import FILES

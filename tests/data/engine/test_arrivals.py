@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 import pytest
-
 from drumline.data.reruns import arrivals
+
 from tests.data.engine.test_stopped_programs import run
 from tests.support.waiting import wait_for
 

@@ -3,8 +3,8 @@
 import json
 
 import pytest
-
 from drumline.runtime.reruns import file_events
+
 from tests.data.engine.test_backfills import arrive
 from tests.data.engine.test_stopped_programs import run
 

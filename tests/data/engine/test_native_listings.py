@@ -1,8 +1,8 @@
 """Input that the program has listed in native code is not left out for the sake of an unfinished run."""
 
 import pytest
-
 from drumline.runtime.reruns import file_events
+
 from tests.data.engine.test_backfills import STAGED, arrive, rows_in
 from tests.data.engine.test_stopped_programs import run
 

@@ -1,1 +1,0 @@
-"""Queries and writes of a submitted program that starts again. docs/reruns.md has the rules."""

@@ -1,1 +1,0 @@
-"""What a submitted program keeps for its later attempts. docs/reruns.md has the rules."""
