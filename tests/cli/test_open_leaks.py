@@ -1,6 +1,10 @@
 """Open bugs: what a job prints or trains lies plain on the cluster's disks."""
 
-from tests.training.test_rerun_gaps import open_bug
+import pytest
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @open_bug("the end of a job's output is stored unencrypted")

@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import msgspec
-from drumline.runtime.reruns.tries import EndNote
 
 from drumline.control import schema
 from drumline.protocol.backup_messages import RunDescription
@@ -26,11 +25,9 @@ RECORDS = [
 DESCRIPTION = RunDescription(
     "r3", "nightly", 2, 1, {}, 1, None, False, SAVED, 5.0, 11.0, ended_at=10.0, key=KEY
 )
-END = EndNote(12.0, is_exact=False)
 
 
 def test_they_open_whole():
     stored = msgspec.msgpack.decode(FIXTURE.read_bytes())
     assert [each for record in RECORDS for each in schema.load(stored["records"], type(record))] == RECORDS
     assert msgspec.json.decode(stored["description"], type=RunDescription) == DESCRIPTION
-    assert msgspec.msgpack.decode(stored["end"], type=EndNote) == END

@@ -1,4 +1,4 @@
-"""What a job's log and a saved run hold of a table's snapshot."""
+"""What a saved run holds of a table's snapshot."""
 
 import json
 from pathlib import Path
@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 
 import drumline as dl
-from drumline.data.lake.states import SnapshotNote
 from drumline.data.logical.pinning import pin
 from tests.data.reading import write
 
@@ -23,7 +22,6 @@ def pinned_table(folder):
     return [*pinned.pins.values(), pinned.fingerprint]
 
 
-def test_a_snapshots_note_pin_and_fingerprint_stay(tmp_path):
-    note, *pinned = msgspec.msgpack.decode(STORED.read_bytes(), type=tuple[SnapshotNote, bytes, str])
-    assert note == SnapshotNote("0123456789abcdef", 1, "42:3")
+def test_a_snapshots_pin_and_fingerprint_stay(tmp_path):
+    _, *pinned = msgspec.msgpack.decode(STORED.read_bytes(), type=tuple[object, bytes, str])
     assert pinned_table(tmp_path) == pinned

@@ -1,6 +1,6 @@
-"""Being watched changes nothing that a call returns, and native code's tests for files are seen."""
+"""Being watched changes nothing that a call returns."""
 
-import ctypes
+import json
 import os
 import shutil
 import subprocess
@@ -8,16 +8,18 @@ import sys
 from unittest.mock import Mock
 
 import pytest
-from drumline.runtime.reruns import file_watcher
 
 from drumline import libc_shim, seccomp
 from tests.support.machines import EACH_NODE_A_MACHINE
-from tests.training.test_rerun_files import FILES
-from tests.training.test_retry_edits import submit  # noqa: F401
+from tests.training.restarting import PRELUDE
 
 
 @pytest.fixture
-def night(submit):  # noqa: F811
+def night(cluster):
+    def submit(program):
+        cluster.cli("submit", cluster.write(PRELUDE + program), "--", cluster.work)
+        return json.loads((cluster.work / "answer").read_text())
+
     return submit
 
 
@@ -56,44 +58,8 @@ answer(*dl.train(fit, workers=1).values[0])
     assert night(program) == [800, 800]
 
 
-LOOKERS = """import asyncio, multiprocessing, pyarrow.fs
-async def child(*words):
-    return await (await asyncio.create_subprocess_exec(*words, cwd=top / "in")).wait()
-def fork():
-    process = multiprocessing.get_context("fork").Process(target=lambda: os._exit((top / "in/w").exists()))
-    return process.start() or process.join() or process.exitcode
-"""
-LOOKS = {
-    "pyarrow": "pyarrow.fs.LocalFileSystem().get_file_info(f'{top}/in/w').is_file",
-    "a fork": "fork()",
-    "a library's child tests": "1 - asyncio.run(child('sh', '-c', 'test -e w'))",
-    "a library's child lists": "asyncio.run(child('sh', '-c', 'exit $(ls | wc -l)'))",
-}
-
-
-@pytest.mark.parametrize("look", LOOKS.values(), ids=LOOKS)
-def test_a_run_is_kept_until_what_other_code_looked_at_has_changed(cluster, night, look):
-    (cluster.work / "in").mkdir()
-    program = f"stage('m', 0, lambda: {look}), answer(weight('m'), dl.load_checkpoint('m').run)"
-    program = FILES + LOOKERS + program
-    assert [night(program), night(program)] == [[0, "r1"]] * 2
-    (cluster.work / "in/w").touch()
-    assert night(program) == [1, "r2"]
-
-
 def build_static(source, path):
     subprocess.run(["cc", "-static", "-xc", "-", "-o", path], input=source.encode(), check=True)
-
-
-def test_a_librarys_static_child_may_have_tested_for_anything(cluster, night):
-    (cluster.work / "in").mkdir()
-    source = "#include <fcntl.h>\n#include <unistd.h>\n"
-    source += 'int main() { open("/dev/null", 0); return !access("w", 0); }'
-    build_static(source, cluster.work / "tool")
-    program = f"{FILES}{LOOKERS}stage('m', 0, lambda: asyncio.run(child(top / 'tool'))), answer(weight('m'))"
-    assert night(program) == [0]
-    (cluster.work / "in/w").touch()
-    assert night(program) == [1]
 
 
 def test_the_library_loads_from_a_folder_with_a_space(tmp_path, monkeypatch):
@@ -148,61 +114,6 @@ def test_a_child_that_was_built_with_a_sanitizer_starts(tmp_path):
     if subprocess.run(build, input=b"int main() {}", check=False).returncode or subprocess.call(tool):
         pytest.skip("this host has no AddressSanitizer")
     subprocess.run(tool, env=libc_shim.added_to({}), check=True)
-
-
-def test_a_test_by_a_bare_system_call_is_seen(cluster, night):
-    faccessat = {"x86_64": 269, "aarch64": 48}[os.uname().machine]
-    look = f"1 + ctypes.CDLL(None).syscall({faccessat}, -100, bytes(top / 'w'), 0)"
-    program = f"{FILES}import ctypes\nstage('m', 0, lambda: {look}), answer(weight('m'))"
-    assert night(program) == [0]
-    (cluster.work / "w").touch()
-    assert night(program) == [1]
-
-
-OWN_INSTRUCTION = rb"""
-int is_there(const char *path) {
-#ifdef __x86_64__
-    long result = 21;
-    __asm__ volatile("syscall" : "+a"(result) : "D"(path), "S"(0L) : "rcx", "r11", "memory");
-#else
-    register long result __asm__("x0") = -100, at __asm__("x1") = (long)path;
-    register long mode __asm__("x2") = 0, number __asm__("x8") = 48;
-    __asm__ volatile("svc 0" : "+r"(result) : "r"(at), "r"(mode), "r"(number) : "memory");
-#endif
-    return !result;
-}
-"""
-
-
-def test_a_test_that_goes_past_libc_is_seen(cluster, night, tmp_path):
-    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library := tmp_path / "own.so"]
-    subprocess.run(build, input=OWN_INSTRUCTION, check=True)
-    look = f"ctypes.CDLL('{library}').is_there(bytes(top / 'w'))"
-    program = f"{FILES}import ctypes\nstage('m', 0, lambda: {look}), answer(weight('m'))"
-    assert night(program) == [0]
-    (cluster.work / "w").touch()
-    assert night(program) == [1]
-
-
-def test_a_ring_may_test_anything_in_every_later_run():
-    files = file_watcher.Files("/usr", {}, only_reads=False)
-    files.on_question(seccomp.Question(0, os.getpid(), "io_uring_setup", [0] * 6))
-    files.begin_again({})
-    assert files.events == [(file_watcher.CHILD, "", None)] * 2
-
-
-@pytest.mark.parametrize("has_ring", [False, True])
-def test_so_may_one_from_before_the_watch(has_ring):
-    if (ring := ctypes.CDLL(None).syscall(425, 1, ctypes.create_string_buffer(120))) < 0:
-        pytest.skip("the kernel gives no io_uring here")
-    program = """import marshal, subprocess
-from drumline.runtime.reruns import file_watch
-(link := file_watch._start_watcher(marshal.dumps(("/", {}, False)), subprocess.DEVNULL)).send(b"?")
-print(marshal.loads(link.recv(1000)), flush=True)
-"""
-    with open(ring, "rb", buffering=0):
-        told = subprocess.check_output([sys.executable, "-c", program], pass_fds=[ring] * has_ring, text=True)
-    assert told.strip() == str((file_watcher.CHILD, "", None) if has_ring else None)
 
 
 NATIVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python's loads hold signals")

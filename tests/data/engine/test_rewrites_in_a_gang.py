@@ -2,9 +2,13 @@
 
 import pytest
 
-from tests.data.engine.test_repeated_task_writes import LOST_WITH_THE_GANG
 from tests.data.engine.test_replaced_writers import HEAD, column, submit
 
+LOST_WITH_THE_GANG = """
+import threading
+if not (HERE / "died").exists():
+    threading.Thread(target=lambda: (wait("died"), os.kill(os.getpid(), signal.SIGKILL)), daemon=True).start()
+"""
 PROGRAM = """
 TABLE = HERE / "table"
 
