@@ -21,6 +21,7 @@ from drumline.data.io.s3_errors import BadKeysError, NotFoundError
 from drumline.data.io.written_names import WriteId, tag_in
 from drumline.data.output_folder import Folder
 from tests.support.fake_s3 import CUT_SHORT
+from tests.support.memory_s3 import MemoryS3
 
 STEPS = ["entries", "read", "write", "write_first", "move", "delete", "make_folder", "delete_folder"]
 DAYS = {"a0": (0, 1), "b0": (1, 2), "c0": (0, 2)}  # The partitions of each write, by its tag.
@@ -79,7 +80,10 @@ class Table:
 def new_table(request, tmp_path, monkeypatch):
     monkeypatch.setattr(output_folder, "RIVAL_WAIT_S", 0.01)
     monkeypatch.setattr(staging.os, "fsync", lambda fd: None)
-    store, numbers = request.getfixturevalue("s3_store") if request.param == "s3" else None, itertools.count()
+    store, numbers = None, itertools.count()
+    if request.param == "s3":
+        request.getfixturevalue("only_loopback")
+        store = MemoryS3(monkeypatch)
 
     def make():
         name = f"{'s3://bucket' if store else tmp_path}/t{next(numbers)}"
@@ -308,6 +312,18 @@ def test_a_commit_of_format_1_is_completed(tmp_path):
     shutil.unpack_archive(Path(__file__).parents[1] / "formats/commit-1.tar.gz", tmp_path)
     table = Table(str(tmp_path / "table"), {})
     assert table.read() == ["b0"] * 2 and not table.folder.stagings()
+
+
+def test_a_whole_commit_over_http_leaves_what_one_in_memory_does(s3_store, monkeypatch):
+    def commit_twice(store):
+        table = Table("s3://bucket/t", store.options())
+        assert table.write("a0")
+        killed_after(5, table, monkeypatch)
+        assert table.read() == ["b0"] * 2 and table.write("c0")
+        assert list(map(tag_in, table.raw())) == ["c0"] * 2 and not table.folder.stagings()
+        return sorted(store.objects)
+
+    assert commit_twice(s3_store) == commit_twice(MemoryS3(monkeypatch))
 
 
 @pytest.mark.parametrize("code", ["", "NoSuchKey", "NoSuchBucket"])
