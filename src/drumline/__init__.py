@@ -10,12 +10,13 @@ if TYPE_CHECKING:
     from drumline.data.api import *  # noqa: F403
     from drumline.errors import *  # noqa: F403
     from drumline.runtime.api import *  # noqa: F403
+    from drumline.steps.api import *  # noqa: F403
     from drumline.training.api import *  # noqa: F403
 
 __version__ = "0.7.0"
 
-# Lowest layer first, so that a name loads only the layers that it needs.
-_PUBLIC_MODULES = ("errors", "runtime.api", "data.api", "training.api")
+# The lightest first, so that a name loads only the layers that it needs.
+_PUBLIC_MODULES = ("errors", "runtime.api", "steps.api", "data.api", "training.api")
 
 
 def _load(path: str) -> ModuleType:

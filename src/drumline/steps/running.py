@@ -3,75 +3,35 @@
 import os
 import pickle
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from types import FunctionType, MappingProxyType, ModuleType
-from typing import Any, NamedTuple, NoReturn
+from typing import Any
 
-from drumline.data.api import Dataset
 from drumline.data.logical.code_forms import code_form
 from drumline.data.logical.digests import Digester, _counts_by_name, _globals
-from drumline.errors import Error, ResumeError
+from drumline.errors import ResumeError
 from drumline.protocol.types import CHANGED_VARIABLE, NEXT_STEP, REDO_VARIABLE, SENT_VARIABLES
 from drumline.runtime import effects, stored
-from drumline.runtime.connecting import current_session, disconnect
-from drumline.runtime.context import in_worker, is_submitted, last_end
+from drumline.runtime.connecting import disconnect
+from drumline.runtime.context import last_end
 from drumline.runtime.job_log import Entry, JobLog, job_log
-from drumline.runtime.variables.api import data_variables, using
-from drumline.training.calls import StoredRun
-
-Step = Callable[[Any], Any]
-PROGRAM = "program"
-handed: dict[str, Any] = {}  # The starter stores it once the program has ended.
+from drumline.runtime.variables.api import data_variables
+from drumline.steps import later
+from drumline.steps.declaring import ALL_RESULTS, Step, Stop, declared
 
 
-class _Repeatable(NamedTuple):
-    fn: Step
-
-
-class _Later(NamedTuple):
-    call: Callable[[], Any]
-
-
-def repeatable(fn: Step) -> Any:
-    """State that this step may be cut off anywhere, and run again from its top."""
-    return _Repeatable(fn)
-
-
-def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
-    """For a step to return: a call of `train` or `write_parquet`, which is then made exactly once."""
-    from drumline.training.api import train
-
-    if call is not train and getattr(call, "__func__", None) is not Dataset.write_parquet:
-        raise TypeError("later takes dl.train or a dataset's write_parquet, followed by its arguments")
-    _unreturned.append(made := _Later(partial(call, *arguments, **options)))
-    return made
-
-
-_unreturned: list[_Later] = []
-
-
-def steps(**named: Step) -> NoReturn:
-    """End the program, and have these run in order. Each gets the earlier ones' results, by name."""
-    if in_worker() or handed or PROGRAM in named:
-        raise Error(f"only a program can call steps, once, and no step can be named {PROGRAM!r}")
-    plain = {name: each.fn if isinstance(each, _Repeatable) else each for name, each in named.items()}
-    may_repeat = [name for name in named if plain[name] is not named[name]]
-    bodies = {name: stored.pickled(fn, f"step {name!r}") for name, fn in plain.items()}
-    if not is_submitted():
-        done: dict[str, Any] = {}
-        for name, body in bodies.items():
-            done[name] = _call(name, pickle.loads(body), name in may_repeat, done, "")
-        sys.exit(0)
+def hand_over() -> dict[str, Any]:
+    bodies = {name: stored.pickled(each, f"step {name!r}") for name, each in declared.items()}
     parts = _Parts()
-    codes = {name: parts.of_step(name, fn) for name, fn in plain.items()}
+    codes = {name: parts.of_step(name, each.fn) for name, each in declared.items()}
     values = parts.values | {
         f"{e.module}.{'.'.join(e.path)}": Digester().digest(e.value) for e in data_variables()[0]
     }
     values |= stored.sent_files
-    fields = {"names": list(named), "repeatable": may_repeat, "codes": codes, "values": values}
-    handed.update(fields, kept=_kept_by_redo(job_log(), fields), body=stored.store(bodies, "the steps"))
-    sys.exit(0)
+    may_repeat = [name for name, each in declared.items() if each.is_repeatable]
+    fields = {"names": list(declared), "repeatable": may_repeat, "codes": codes, "values": values}
+    return fields | {"kept": _kept_by_redo(job_log(), fields), "body": stored.store(bodies, "the steps")}
 
 
 class _Parts(Digester):
@@ -146,22 +106,8 @@ def _flags(flag: str, names: list[str]) -> str:
     return " ".join(f"--{flag} {name}" for name in names)
 
 
-def finish_call(log: JobLog, entry: Entry) -> Any:
-    from drumline.training.api import result_of
-
-    disconnect()  # Its workers must get the stored setting.
-    call, variables = stored.load(log.body(entry))
-    session = current_session()
-    session.print("stderr", f"drumline: goes on with the stored call: {entry.fields['what']}")
-    with using(variables):
-        result = call.finish(session, entry.index)
-    return result_of(result) if isinstance(call, StoredRun) else result
-
-
 def settle_write(log: JobLog, plan: Entry) -> str | None:
     """Before `--redo`: the step whose write proves to be made, which the user took for unfinished."""
-    from drumline.data.output_folder import Folder
-
     for name in plan.fields["names"]:
         call = None if _state(log, plan, "done", name) else _state(log, plan, "call", name)
         if (
@@ -169,8 +115,7 @@ def settle_write(log: JobLog, plan: Entry) -> str | None:
             and log.find("committing", call.index)
             and not log.find("settled", call.index, try_=last_end())
         ):
-            write, _ = stored.load(log.body(call))
-            if isinstance(write, StoredRun) or not write.is_made(current_session(), Folder(*write.folder)):
+            if not later.has_written(log, call):
                 log.add("settled", try_=last_end())
                 sys.exit(NEXT_STEP)  # The program needs a process that has loaded nothing.
             log.add("done", pickle.dumps(None), step=name)
@@ -180,14 +125,17 @@ def settle_write(log: JobLog, plan: Entry) -> str | None:
 
 def take_next_step(log: JobLog, plan: Entry) -> str | None:
     """Returns the name of a step that it cannot take, or "" once all are done."""
-    names, results = plan.fields["names"], {}
+    names = plan.fields["names"]
+    results: dict[str, bytes] = {}
     while len(results) < len(names) and (done := _state(log, plan, "done", names[len(results)])):
         results[names[len(results)]] = log.body(done)
+    if results and isinstance(last := pickle.loads(results[names[len(results) - 1]]), Stop):
+        sys.exit(last.code)
     if len(results) == len(names):
         return ""
     may_repeat = (name := names[len(results)]) in plan.fields["repeatable"]
     if call := _state(log, plan, "call", name):
-        result = finish_call(log, call)
+        result = later.finish_calls(log, call)
     elif _state(log, plan, "begun", name) and not may_repeat:
         return str(name)
     else:
@@ -195,23 +143,16 @@ def take_next_step(log: JobLog, plan: Entry) -> str | None:
         fn, _ = stored.load(log.body(plan), lambda bodies: pickle.loads(bodies[name]))
         earlier = {name: pickle.loads(each) for name, each in results.items()}
         print(f"drumline: step {name}", file=sys.stderr)
-        result = _call(name, fn, may_repeat, earlier, name)
+        result = _call(name, fn, earlier)
     log.add("done", stored.pickled(result, f"the result of step {name!r}"), step=name)
-    return "" if name == names[-1] else None
+    return None
 
 
-def _call(name: str, fn: Step, may_repeat: bool, done: dict[str, Any], logged_as: str) -> Any:
-    os.environ[effects.REPEATABLE_VARIABLE] = name * may_repeat
+def _call(name: str, step: Step, done: dict[str, Any]) -> Any:
+    os.environ[effects.REPEATABLE_VARIABLE] = name * step.is_repeatable
     os.environ[SENT_VARIABLES] = f"{os.environ.get(SENT_VARIABLES, '')} {effects.REPEATABLE_VARIABLE}"
-    if logged_as:
-        job_log().add("begun", step=name)
-    _unreturned.clear()
-    result = fn(MappingProxyType(done))
-    if any(each is not result for each in _unreturned):
-        raise Error(f"step {name!r} has called dl.later, and must return that, and nothing else")
-    if isinstance(result, _Later):
-        os.environ[effects.REPEATABLE_VARIABLE] = ""
-        token = effects.ending.set(logged_as)
-        result = result.call()
-        effects.ending.reset(token)
-    return result
+    job_log().add("begun", step=name)
+    results = done | {ALL_RESULTS: MappingProxyType(done)}
+    returned = step.fn(**{each: results[each] for each in step.takes})
+    os.environ[effects.REPEATABLE_VARIABLE] = ""
+    return later.make_calls(name, returned)
