@@ -3,6 +3,7 @@
 #SBATCH --nodes=2
 #SBATCH --exclusive
 #SBATCH --time=6:00:00
+#SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
 exec drumline slurm --backup backup --key "minutes-$1" night.py -- "$1" logs models

@@ -384,3 +384,28 @@ def test_a_program_that_began_after_slurms_warning_runs_once(make_cluster):
         wait_for(lambda: not c.cli("ready", "left", check=False).returncode, "the node")
     os.kill(c.status()["nodes"][0]["pid"], signal.SIGTERM)
     assert c.cli("submit", c.write("print('RESULT')")).stdout.count("RESULT") == 1
+
+
+def test_a_job_outlives_a_machine_that_slurm_declares_down(slurm):
+    (slurm.work / "night.py").write_text(
+        """
+import os, time
+import drumline as dl
+
+@dl.step(repeatable=True)
+def count():
+    print("running", flush=True)
+    while not os.path.exists("go"):
+        time.sleep(0.1)
+    print("rows", dl.range(1000).count(), flush=True)
+"""
+    )
+    slurm.run("drumline", "backup", "init", "backup")
+    job = slurm.run("sbatch", "--parsable", "--mem=4000", SCRIPT, "monday")
+    slurm.wait_for_output(job, "running")
+    slurm.run("scontrol", "update", "NodeName=right", "State=DOWN", "Reason=lost")
+    wait_for(lambda: "DOWN" in slurm.run("scontrol", "show", "node", "right"), "the machine to be down")
+    assert "Restarts=0 " in slurm.run("scontrol", "show", "job", job), slurm.output(job)
+    (slurm.work / "go").touch()
+    assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED"), slurm.output(job)
+    assert "rows 1000" in slurm.output(job)

@@ -118,3 +118,7 @@ def test_each_version_of_etcd_gets_only_flags_that_it_knows(tmp_path):
     assert flags("3.7.1") - flags("3.10.0") == {"max-snapshots"}
     with pytest.raises(RecordsError, match=r"3\.4 or later.*3\.3\.25"):
         flags("3.3.25")
+    for unsafe in "3.5.0", "3.5.1", "3.5.2":
+        with pytest.raises(RecordsError, match="can lose committed writes"):
+            flags(unsafe)
+    assert flags("3.5.3") == flags("3.5.21")

@@ -23,6 +23,8 @@ class Holders:
         self.reads[address] += 1
         if address == "hung":
             raise ConnectionLostError("it is silent")
+        if address == "silent":
+            await asyncio.Event().wait()
         if request.digest == PARTS[-1].digest:
             await self.may_finish.wait()
         return next(part.inline for part in PARTS if part.digest == request.digest)
@@ -47,3 +49,13 @@ async def test_a_repeated_order_joins_the_copy_that_is_under_way(rig):
     holders.may_finish.set()
     await both
     assert (holders.reads, store.copies[0].revision, store.copied_bytes) == ({"slow": 5}, 7, {})
+
+
+@with_rig
+async def test_an_order_without_a_silent_holder_ends_the_wait_for_it(rig):
+    store = CheckpointStore(rig.folder, None, holders := Holders(), None, None)
+    holders.may_finish.set()
+    first = asyncio.ensure_future(store.copy(order("silent", "sound")))
+    await until(lambda: holders.reads["silent"])
+    await asyncio.gather(first, store.copy(order("sound")))
+    assert holders.reads == {"silent": 1, "sound": 5}

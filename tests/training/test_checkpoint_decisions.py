@@ -87,6 +87,44 @@ def test_the_pace_stretches_for_the_bytes_that_changed():
     assert intervals_s == [110, 10]
 
 
+class Lives:
+    """A pace whose checkpoints would come every 100 s if nothing were lost."""
+
+    def __init__(self):
+        self.now = 0
+        self.pace = CheckpointPace(None, lambda: self.now)
+        self.save(), self.save()
+
+    def save(self):
+        self.pace.on_saved(StagedCheckpoint([taken(0, cost_s=0.6)]), saving_s=0.01)
+
+    def lose_after(self, seconds):
+        self.now += seconds
+        self.pace.on_lost()
+        self.pace.on_begun()
+
+
+def test_the_pace_follows_the_rate_of_loss():
+    lives = Lives()
+    assert lives.pace.interval_s == pytest.approx(100)
+    lives.lose_after(6)
+    assert lives.pace.interval_s == 2
+    lives.now += 120
+    assert lives.pace.interval_s == pytest.approx(12)
+    lives.now += 10_000
+    assert lives.pace.interval_s == pytest.approx(100)
+
+
+def test_a_gang_that_was_lost_twice_without_saving_saves_at_once():
+    lives = Lives()
+    lives.lose_after(60)
+    assert not lives.pace.is_starved
+    lives.lose_after(60)
+    assert (lives.pace.is_starved, lives.pace.interval_s) == (True, 0.5)
+    lives.save()
+    assert not lives.pace.is_starved and lives.pace.interval_s > 5
+
+
 def test_a_pair_that_could_not_talk_is_remembered_once():
     health = NodeHealth()
     for pair in [("n0", "n1"), ("n0", "n1")]:

@@ -1,4 +1,4 @@
-"""A reset restarts a gang, and spends none of its restarts."""
+"""A reset restarts a gang, and by default spends none of its restarts."""
 
 import contextlib
 import os
@@ -14,7 +14,9 @@ from drumline.training.failures import GenerationLostError, Restarts
 
 
 @pytest.mark.parametrize("workers", [1, 3])
-def test_a_reset_spends_none_of_a_gangs_restarts(connected, workers):
+def test_a_reset_spends_none_of_a_gangs_default_restarts(connected, workers, monkeypatch):
+    monkeypatch.setattr("drumline.training.failures.DEFAULT_RESTARTS", 0)
+
     def fit(gang):
         if gang.generation < 3 and gang.rank == 0:
             for each in psutil.Process().net_connections("all"):
@@ -23,17 +25,23 @@ def test_a_reset_spends_none_of_a_gangs_restarts(connected, workers):
         gang.barrier()
         return gang.generation
 
-    assert dl.train(fit, workers=workers, max_restarts=0).values == [3] * workers
+    assert dl.train(fit, workers=workers).values == [3] * workers
+    with pytest.raises(dl.GangFailedError, match="max_restarts=0"):
+        dl.train(fit, workers=workers, max_restarts=0)
 
 
 @pytest.mark.parametrize("workers", [1, 2])
-@pytest.mark.parametrize("how", ["exec", "closed"])
+@pytest.mark.parametrize("how", ["exec", "closed", "reused"])
 def test_a_member_that_ends_its_own_connections_has_crashed(connected, how, workers):
     def fit(gang):
         if gang.generation < 3 and gang.rank == 0:
             if how == "exec":
                 os.execvp("sleep", ["sleep", "600"])
             os.closerange(3, 1024)
+            if how == "reused":
+                pairs = [socket.socketpair() for _ in range(32)]
+                for _, other in pairs:
+                    other.shutdown(socket.SHUT_RDWR)
         gang.barrier()
 
     try:
@@ -50,7 +58,7 @@ def test_a_task_that_exits_with_the_code_of_a_reset_has_crashed(connected):
 
 
 def test_resets_count_once_they_have_long_kept_a_gang_from_saving():
-    restarts, reset = Restarts(0), GenerationLostError("a reset", is_reset=True)
+    restarts, reset = Restarts(0, forgives_resets=True), GenerationLostError("a reset", is_reset=True)
     restarts.on_lost(reset, 0)
     restarts.on_saved()
     for now in 1000, 1001, 1000 + NODE_RETURN_S:

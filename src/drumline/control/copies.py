@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from drumline.control.effects import Notify, Order, Refuse, Reply, RequestId
 from drumline.control.membership import MemberNode, Membership
 from drumline.control.outbox import Outbox
@@ -51,6 +53,7 @@ class CopySet:
 @dataclass(slots=True)
 class _Copying:
     target: MemberNode
+    order: CopyArtifact
     moved_at: float
     copied_bytes: int = 0
 
@@ -265,7 +268,7 @@ class Copies:
 
     def node_reported(self, member: MemberNode, copies: list[HeldCopy]) -> list[HeldCopy]:
         """These are all that the node has. Returns what `found` does."""
-        self.node_died(member.info.id)
+        self._forget_node(member.info.id)
         self._next_survey_at = 0
         return self.found(member, copies)
 
@@ -281,6 +284,15 @@ class Copies:
         return [copy for copy in copies if copy.artifact.run not in self._copy_sets]
 
     def node_died(self, node: str) -> None:
+        """Copies that may be reading from it are told at once, or each would wait out its silence."""
+        self._forget_node(node)
+        for copying in self._copying.values():
+            left = [each for each in copying.order.holders if each.id != node]
+            if left != copying.order.holders:
+                copying.order = replace(copying.order, holders=left)
+                self._outbox.at_once(Order(copying.target.peer, copying.order))
+
+    def _forget_node(self, node: str) -> None:
         if self._owners_on.get(node):  # Copies from it have failed through no fault of their targets.
             for member in self._membership.live.values():
                 member.health.forget_failed_copies()
@@ -349,11 +361,11 @@ class Copies:
             if owner in self._copying or now < copy_set.retry_at or len(self._copying) >= MAX_REPAIRS_AT_ONCE:
                 continue
             if target := self._target(copy_set):
-                self._copying[owner] = _Copying(target, now)
                 sources = sorted(copy_set.holders.values(), key=lambda each: not each.health.can_be_read)
                 order = CopyArtifact(
                     self.term, copy_set.artifact, copy_set.revision, [each.info for each in sources]
                 )
+                self._copying[owner] = _Copying(target, order, now)
                 self._outbox.at_once(Order(target.peer, order))
             elif not copy_set.waiters:
                 copy_set.third = None

@@ -140,13 +140,13 @@ class CheckpointStore:
         await self._store(ArtifactManifest(artifact, {part.digest: part.size for part in parts}), sources)
 
     async def copy(self, order: CopyArtifact) -> None:
-        """An order for a copy that is under way, as a new leader gives, joins it."""
+        """An order for a copy that is under way, as after a holder's or a leader's death, joins it."""
         artifact = order.artifact
         if artifact not in self._repairs:
             repair = Repair(self._pool, artifact)
             self._repairs[artifact] = repair, self._tasks.spawn(self._copy(repair), is_awaited=True)
         repair, copying = self._repairs[artifact]
-        repair.holders = list(order.holders)
+        repair.read_from(order.holders)
         await asyncio.shield(copying)
         await self.note_commit(artifact, order.revision)
 

@@ -1,13 +1,19 @@
 """Where a copy that the leader has ordered gets its parts from, and how far it has come."""
 
-from collections.abc import AsyncIterator, Callable, Iterator
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import aclosing
 from functools import partial
+from typing import TypeVar
 
 from drumline.errors import DataLostError, Error
 from drumline.protocol.node_messages import ArtifactPart, ListParts
 from drumline.protocol.types import Artifact, NodeInfo
+from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.pool import ConnectionPool
 from drumline.storage.artifact_client import stream_part
+
+T = TypeVar("T")
 
 COPY_SILENCE_S = 10.0
 
@@ -19,12 +25,21 @@ class Repair:
         self._pool, self.artifact = pool, artifact
         self.holders: list[NodeInfo] = []
         self.copied_bytes = 0
+        self._waits: dict[asyncio.Timeout, NodeInfo] = {}
+
+    def read_from(self, holders: list[NodeInfo]) -> None:
+        """Any other holder is left at once."""
+        self.holders = list(holders)
+        for wait, holder in self._waits.items():
+            if holder not in holders and not wait.expired():
+                wait.reschedule(0)
 
     async def list_parts(self) -> list[ArtifactPart]:
         problem = f"no holder of {self.artifact.owner} at step {self.artifact.step} is alive"
         for holder in self._each_holder():
             try:
-                return await self._pool.ask(holder.address, ListParts(self.artifact), COPY_SILENCE_S)
+                listing = self._pool.ask(holder.address, ListParts(self.artifact), COPY_SILENCE_S)
+                return await self._unless_left(holder, listing)
             except Error as error:
                 problem = str(error)
         raise DataLostError(problem)
@@ -41,6 +56,18 @@ class Repair:
             self.holders.sort(key=holder.__eq__)
 
     async def _stream(self, holder: NodeInfo, digest: str) -> AsyncIterator[bytes]:
-        async for chunk in stream_part(self._pool, holder, self.artifact, digest, COPY_SILENCE_S):
-            self.copied_bytes += len(chunk)
-            yield chunk
+        async with aclosing(stream_part(self._pool, holder, self.artifact, digest, COPY_SILENCE_S)) as chunks:
+            while (chunk := await self._unless_left(holder, anext(chunks, None))) is not None:
+                self.copied_bytes += len(chunk)
+                yield chunk
+
+    async def _unless_left(self, holder: NodeInfo, answer: Awaitable[T]) -> T:
+        try:
+            async with asyncio.timeout(None if holder in self.holders else 0) as wait:
+                self._waits[wait] = holder
+                try:
+                    return await answer
+                finally:
+                    del self._waits[wait]
+        except TimeoutError:
+            raise ConnectionLostError(f"holder {holder.id} has been lost") from None

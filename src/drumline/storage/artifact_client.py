@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import zlib
-from collections.abc import AsyncIterator, Callable, Container, Coroutine, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Container, Coroutine, Iterator, Sequence
 from typing import Any
 
 import xxhash
@@ -177,7 +177,7 @@ async def stream_part(
     digest: str,
     silence_s: float,
     keeps: bool = False,
-) -> AsyncIterator[bytes]:
+) -> AsyncGenerator[bytes, None]:
     """Yield a part's bytes from one holder. After the last, raises `DataLostError` if they were wrong."""
     offset, chunk, hasher = 0, None, xxhash.xxh3_128()
     while chunk is None or len(chunk) == CHUNK_BYTES:

@@ -8,6 +8,7 @@ from drumline.errors import Error, GangFailedError, TaskError
 from drumline.protocol.control_messages import NODE_RETURN_S
 from drumline.rpc.failure import Failure
 
+DEFAULT_RESTARTS = 10
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 5.0
 
 
@@ -57,13 +58,19 @@ class AlreadyFinishedError(Exception):
 class Restarts:
     """Allows `limit` restarts in a row without a new saved checkpoint.
 
-    Resets count only once they have gone on for as long as a node may stay away.
+    If it forgives resets, they count only once they have gone on for as long as a node may stay away.
     """
 
     limit: int
+    forgives_resets: bool = False
     in_a_row: int = 0
     pause_s: float = 0
     first_reset_at: float = math.inf
+
+    @classmethod
+    def allowing(cls, max_restarts: int | None) -> "Restarts":
+        """A member's own code can pass for a reset, so a limit that the user gives counts every restart."""
+        return cls(DEFAULT_RESTARTS, forgives_resets=True) if max_restarts is None else cls(max_restarts)
 
     def on_saved(self) -> None:
         self.in_a_row = self.pause_s = 0
@@ -71,9 +78,9 @@ class Restarts:
 
     def on_lost(self, loss: GenerationLostError, now: float = 0) -> float:
         """Return the seconds to wait first. Raises `GangFailedError` if there is to be no restart."""
-        if loss.is_reset:
+        if is_forgiven := loss.is_reset and self.forgives_resets:
             self.first_reset_at = min(self.first_reset_at, now)
-        self.in_a_row += not loss.is_reset or now - self.first_reset_at > NODE_RETURN_S
+        self.in_a_row += not is_forgiven or now - self.first_reset_at > NODE_RETURN_S
         if self.in_a_row > self.limit:
             raise GangFailedError(
                 f"the gang used up its restarts (max_restarts={self.limit}, in a row without a new "

@@ -44,10 +44,15 @@ ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch
 def settings_for(binary: str) -> dict[str, str]:
     """etcd exits on a flag that its version does not know."""
     said = subprocess.run([binary, "--version"], env=ENVIRONMENT, capture_output=True, text=True)
-    found = re.search(r"etcd Version: (\d+)\.(\d+)", said.stdout)
-    if not found or (version := (int(found[1]), int(found[2]))) < (3, 4):
+    found = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said.stdout)
+    if not found or (version := tuple(map(int, found.groups()))) < (3, 4):
         answer = (said.stdout + said.stderr).strip().partition("\n")[0]
         raise RecordsError(f"three controllers need etcd 3.4 or later, and {binary} says: {answer}")
+    if (3, 5) <= version < (3, 5, 3):
+        raise RecordsError(
+            f"{binary} is etcd {'.'.join(found.groups())}, which can lose committed writes when a member is "
+            "killed. Install 3.5.6 or later, or 3.4"
+        )
     prefix = "experimental-" if version < (3, 6) else ""
     # The certificate proves the token. A host with several interfaces may call from any of them.
     settings = SETTINGS | {f"{prefix}peer-skip-client-san-verification": "true"}
