@@ -24,6 +24,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 - [Operators, readers and tables: how they run, and their figures](operator-figures.md)
 
+## Programs
+
+- [Series: nights in order](series.md)
+
 ## Reading files
 
 - [Which files are data, and how to talk to S3](folders-and-s3.md)

@@ -53,7 +53,13 @@ class Files:
     def __init__(self, backup, id):
         self.url, self._logs = backup.url, backup.logs
         self._empty = dict.fromkeys([f"id/{id}", *(f"keys/{name}" for name in backup.keys)], b"")
-        self.read, self.write, self.delete = self._logs.__getitem__, self._logs.__setitem__, self._logs.pop
+        self.read, self.delete, self._keys = self._logs.__getitem__, self._logs.pop, backup.keys
+
+    def write(self, path, data):
+        if path.startswith("keys/"):
+            self._keys.add(path.removeprefix("keys/"))
+        else:
+            self._logs[path] = data
 
     def sizes(self, folder):
         files = (self._empty | self._logs).items()

@@ -154,7 +154,7 @@ def test_a_log_needs_its_token_and_its_program(cluster):
     (new := Cluster(cluster.backup)).token = b"another"
     with pytest.raises(Error, match="DRUMLINE_OLD_TOKEN"):
         begin(new)
-    with pytest.raises(Error, match="other arguments"):
+    with pytest.raises(Error, match="series or arguments"):
         new.answer(new.submit(["tuesday"], key="night", old_secret=log_secret(cluster.token)))
     first.call(NoteCall(first.caller, 1, b"it goes on"))
     submit(new, old_secret=log_secret(cluster.token))

@@ -115,12 +115,14 @@ class Bench:
     def program(self):
         return Program(self, f"program{next(self.numbers)}")
 
-    def submit(self, arguments=(), **options):
+    def submit(self, arguments=(), series="", **options):
         artifact, holders = Artifact(f"zip{next(self.numbers)}", 0, 0, True, "zip"), list(self.nodes)[:2]
         for id in holders:
             self.nodes[id].copies[artifact] = None
         return self.send(
-            messages.Submit(types.Program(artifact, "night.py", list(arguments), ""), holders, **options)
+            messages.Submit(
+                types.Program(artifact, "night.py", list(arguments), "", series=series), holders, **options
+            )
         )
 
     def submitted(self, **options):

@@ -45,7 +45,7 @@ def test_a_running_or_finished_job_is_not_started_again():
         other.call(messages.CloseJob(other.caller, "finished"))
     assert bench.submit(key="night").result() == job.id
     assert [(each.state, each.attempt) for each in bench.status().jobs if each.key] == [("finished", 0)]
-    with pytest.raises(Error, match="other arguments"):
+    with pytest.raises(Error, match="series or arguments"):
         bench.submit(key="night", arguments=["tuesday"]).result()
 
 
@@ -167,7 +167,7 @@ def test_a_key_outlasts_the_record_of_its_job():
     bench.restart_controller()
     with pytest.raises(KeyFinishedError):
         bench.submit(key="done").result()
-    with pytest.raises(Error, match="other arguments"):
+    with pytest.raises(Error, match="series or arguments"):
         bench.submit(key="done", arguments=["tuesday"]).result()
     with pytest.raises(Error, match="did a part of its work"):
         bench.submit(key="night").result()

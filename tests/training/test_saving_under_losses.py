@@ -19,11 +19,8 @@ def test_a_run_saves_although_no_generation_lives_to_its_usual_checkpoint(connec
             for batch in epoch.batches(1):
                 total += gang.all_reduce(np.array([batch["id"].sum()]))
                 time.sleep(0.05)
-                # The first life sets a bar of lost steps that the next three cannot clear.
-                if (
-                    gang.generation < 5
-                    and gang.step == (30 if gang.generation else 90) + 10 * gang.generation
-                ):
+                # The first life sets a bar of lost steps that the next four cannot clear.
+                if (gang.generation, gang.step) in [(0, 90), (1, 30), (2, 40), (3, 50), (4, 60)]:
                     os.kill(os.getpid(), signal.SIGKILL)
         return total[0]
 

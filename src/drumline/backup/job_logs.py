@@ -2,15 +2,19 @@
 
 import contextlib
 from collections.abc import Iterable
+from itertools import takewhile
 
 import msgspec
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
+from msgspec.structs import replace
 
 from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
+from drumline.backup.series import SeriesFiles
 from drumline.control.schema import CallRecord
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
+    ABANDONED,
     CheckKey,
     KeyFound,
     KeyKept,
@@ -19,6 +23,7 @@ from drumline.protocol.job_log_messages import (
     LogOrder,
     LogOutcome,
     LogWritten,
+    SeriesPlace,
     TakeKey,
     WriteLog,
     log_secret,
@@ -34,12 +39,14 @@ class LogFiles:
 
     def __init__(self, place: Place, token: bytes) -> None:
         self._place, self._backup, self._seal = place, Backup(place), Fernet(log_secret(token))
+        self._series = SeriesFiles(place, self._seal)
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
         self._check_id(order)  # Or it would write below a mount that has gone.
         if isinstance(order, CheckKey):
             newest = max(self._files(order), default=None)
-            return KeyLost() if newest and newest.cluster != order.cluster else KeyKept()
+            is_lost = newest.cluster != order.cluster if newest else self._finished(order)
+            return KeyLost() if is_lost else KeyKept()
         outcome = self._take(order) if isinstance(order, TakeKey) else self._write(order)
         self._check_id(order)
         return outcome
@@ -52,10 +59,26 @@ class LogFiles:
         found = self._find(order)
         if found.finished or (found.problem and not found.is_own):  # Then its job is left alone.
             return found
-        files = self._files(order)
-        claim = LogFile(max((each.claim for each in files), default=0) + 1, order.cluster, order.work)
-        self._place.write(claim.path(order.key), b"")
+        if order.place and (behind := self._join_series(order, order.place)):
+            return KeyFound(behind=behind)
+        self._claim(order)
         return self._find(order)
+
+    def _claim(self, order: TakeKey) -> None:
+        number = max((each.claim for each in self._files(order)), default=0) + 1
+        self._place.write(LogFile(number, order.cluster, order.work).path(order.key), b"")
+
+    def _join_series(self, order: TakeKey, place: SeriesPlace) -> list[str]:
+        """Returns the names of the keys that forbid it."""
+        entries = self._series.open_keys(place.series)
+        ahead = takewhile(lambda key: key != order.key, entries)
+        if stuck := [key for key in ahead if key not in (*place.passable, *place.abandon)]:
+            return [self._series.name_in(entries[key]) for key in stuck]
+        for key in entries.keys() & set(place.abandon) - set(place.passable):
+            self._claim(replace(order, key=key))  # It ends that job, if another cluster is running it.
+            self._backup.write_key(f"{key}-{ABANDONED}")
+        self._series.join(place, order.key)
+        return []
 
     def _find(self, order: TakeKey) -> KeyFound:
         chain = list(_chain(self._files(order)))
@@ -65,7 +88,7 @@ class LogFiles:
             return KeyFound()
         found = KeyFound(writer=chain[-1].writer, is_own=chain[-1].cluster == order.cluster)
         if chain[-1].work != order.work:
-            found.problem = "it has another program or other arguments"
+            found.problem = "it has another program, series or arguments"
         elif [each.number for each in chain] != list(range(len(chain))):
             found.problem = f"its log in {self._place.url}/jobs/{order.key} has lost a file"
         else:
@@ -94,6 +117,8 @@ class LogFiles:
             return KeyLost()
         last = max(before, default=LogFile(1, order.cluster, order.work))
         if not order.files:
+            if order.place:  # The backup may be newer than the job.
+                self._series.join(order.place, order.key)
             file = last._replace(term=order.term, round=last.round + 1, number=0, runs=order.runs)
         elif _names(_chain(before)) == order.files and last.name in order.files:
             file = last._replace(number=last.number + 1, runs=order.runs)

@@ -33,6 +33,7 @@ def up(
     memory: Memory = None,
     controllers: Annotated[int | None, Option(help="1, or 3 with their records in etcd.")] = None,
     zones: Annotated[int | None, Option(help="Deal the nodes out over this many zones.")] = None,
+    stable: Annotated[int | None, Option(min=0, help="Programs prefer this many first nodes.")] = None,
     backup: Backup = None,
     dir: Dir = None,
 ) -> None:
@@ -41,7 +42,7 @@ def up(
     An option that is left out keeps the cluster's setting. A new cluster is sized to fit this host.
     """
     cluster = LocalCluster(ClusterFolder(dir))
-    shape = cluster.up(Sizing(nodes, slots, memory, controllers, zones=zones), backup)
+    shape = cluster.up(Sizing(nodes, slots, memory, controllers, zones=zones, stable=stable), backup)
     print(
         f"The cluster in {cluster.folder.path} is up: {counted(shape.nodes, 'node')} of "
         f"{counted(shape.slots, 'slot')} and {size(shape.store_capacity)}, "

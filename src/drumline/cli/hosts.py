@@ -52,6 +52,7 @@ def node(
     zone: Annotated[
         str | None, Option(metavar="NAME", help="Its rack or zone. Copies are kept in different ones.")
     ] = None,
+    stable: Annotated[bool, Option("--stable", help="Its machine stays, so programs prefer it.")] = False,
     port: Annotated[int, Option(min=0, max=65535, help="For a probe to find it. 0 picks a free one.")] = 0,
     dir: Dir = None,
 ) -> None:
@@ -65,6 +66,7 @@ def node(
         listen,
         zone,
         port,
+        is_stable=stable,
     )
 
 

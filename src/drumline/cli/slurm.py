@@ -63,10 +63,17 @@ def slurm(
     dir: Dir = None,
 ) -> None:
     """In an sbatch script: start a cluster on the allocation, run a program, and exit with its code."""
-    if "--detach" in takewhile(lambda word: word != "--", words):
+    given = {word.partition("=")[0] for word in takewhile(lambda word: word != "--", words)}
+    if "--detach" in given:
         raise LaunchError("leave out --detach: the cluster ends with this command, and so would the program")
     if not os.environ.get("SLURM_JOB_NUM_NODES"):
         raise LaunchError("there is no Slurm allocation here: run this in a script that you give to sbatch")
+    if int(os.environ.get("SLURM_RESTART_COUNT", 0)) and not (backup and "--key" in given):
+        print_error(
+            "nothing was run, since Slurm has requeued this job and nothing records what it has done. "
+            "Submit it anew if it may run again from its top. With --backup and --key, a requeue goes on"
+        )
+        raise typer.Exit(os.EX_TEMPFAIL)
     Sizing(slots=slots, memory=memory)  # Refuses wrong values once, and not on each machine.
     count, home = int(os.environ["SLURM_JOB_NUM_NODES"]), ClusterFolder(dir)
     place = home.checked_backup(backup)
@@ -142,6 +149,7 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
     controllers, id = os.environ["DRUMLINE_ADDRESS"], os.environ["SLURMD_NODENAME"]
     signal.signal(signal.SIGTERM, lambda *_: None)
     _ignore_warnings()
+    is_first = os.environ.get("SLURM_NODEID") == "0"  # It has the controller, so no job outlasts it anyway.
     for name in list(filter(_OF_STEP.fullmatch, os.environ)):
         del os.environ[name]
     with _temporary(scratch, lambda: sys.stdin.buffer.readline() == _MAY_REMOVE) as folder:
@@ -153,7 +161,8 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
         code = -signal.SIGKILL
         while code == -signal.SIGKILL:
             if not (node := os.fork()):
-                hosts.become_node(ClusterFolder(folder), controllers, sizing, id, None, None, is_task=True)
+                home = ClusterFolder(folder)
+                hosts.become_node(home, controllers, sizing, id, None, None, is_task=True, is_stable=is_first)
             code = os.waitstatus_to_exitcode(os.waitpid(node, 0)[1])
     raise typer.Exit(int(code != 0))
 

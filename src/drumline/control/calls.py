@@ -18,7 +18,11 @@ class CallNotes:
             self._by_job.setdefault(record.job, {})[record.index] = record
 
     def note(self, request: NoteCall) -> None:
-        self._keep(self._jobs.current(request.caller).record.id, request.index, request.note)
+        job = self._jobs.current(request.caller).record
+        if request.pins not in (None, job.is_pinned):
+            job.is_pinned = bool(request.pins)
+            self._outbox.save(job)
+        self._keep(job.id, request.index, request.note)
         self.on_note()
 
     def _keep(self, job: str, index: int, note: bytes) -> None:

@@ -95,7 +95,7 @@ class Draining:
             if lease.kind == "batch":
                 self._progress[node].busy_round = self._round
                 yield Remainder(node, f"running tasks of job {id}")
-            elif self._jobs.all[id].record.node == node:
+            elif self._is_to_move(self._jobs.all[id], node):
                 continue  # They end when the program starts again.
             elif lease.kind == "actor" or not self._runs.all[pool].record.terms:
                 yield Remainder(node, f"an actor of job {id}, whose state cannot be moved", True)
@@ -103,8 +103,10 @@ class Draining:
                 yield self._move_gang(self._runs.all[pool], node)
         for job in list(self._jobs.running.values()):
             held = list(self._held_by(job, node))
-            if job.record.node != node:
+            if not self._is_to_move(job, node):
                 yield from held
+                if job.record.node == node:
+                    yield Remainder(node, f"the end of work of job {job.record.id} that cannot run again")
             elif self._is_overdue(node) or all(each.is_stuck for each in held):
                 yield self._move_program(job, node, saved_before)
             else:
@@ -114,6 +116,10 @@ class Draining:
             text = f"checkpoint copies of {', '.join(list(dict.fromkeys(names))[:3])}"
             obstacle = self._obstacle_to_copies(node)
             yield Remainder(node, text + obstacle, bool(obstacle))
+
+    def _is_to_move(self, job: Job, node: str) -> bool:
+        """What cannot run again is left to end, unless its node is about to go anyway."""
+        return job.record.node == node and (not job.record.is_pinned or self._is_overdue(node))
 
     def _obstacle_to_copies(self, node: str) -> str:
         live, now = self._membership.live, self._outbox.now

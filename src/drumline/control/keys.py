@@ -9,6 +9,7 @@ from drumline.control.outbox import Outbox
 from drumline.control.schema import JobRecord, KeyRecord
 from drumline.errors import Error
 from drumline.protocol.call_messages import KeyFinishedError
+from drumline.protocol.job_log_messages import ABANDONED, SeriesPlace
 from drumline.protocol.types import Program
 
 
@@ -24,8 +25,17 @@ class Keys:
         return {f"{each.id}-{each.work}" for each in self._records.values() if each.has_finished}
 
     def keep(self, job: JobRecord) -> None:
-        if job.user_key and job.program:
+        if job.user_key and job.program and not self.is_closed(job):
             self._add(KeyRecord(*digests_of(job.user_key, job.program), job.state == "finished"))
+
+    def abandon(self, job: JobRecord) -> None:
+        if not self.is_closed(job):
+            self._add(KeyRecord(_digest(job.user_key), ABANDONED, has_finished=True))
+
+    def is_closed(self, job: JobRecord) -> bool:
+        """Whether its key has finished or been abandoned, here or on another cluster."""
+        record = self._records.get(_digest(job.user_key))
+        return bool(record and record.has_finished)
 
     def begin_once(self, job: JobRecord) -> str | None:
         """Returns the backup's name for this fact, or None if another job with that key came first.
@@ -47,9 +57,11 @@ class Keys:
         """For a key whose job is forgotten or unfinished here."""
         if not (record := self._records.get(_digest(key))):
             return
+        if record.work == ABANDONED:
+            raise Error(f"the key {key!r} was abandoned, and never goes on. {_ADVICE}")
         if record.work != _work_of(program):
             raise Error(
-                f"the key {key!r} belongs to a job with another program or other arguments. {_ADVICE}"
+                f"the key {key!r} belongs to a job with another program, series or arguments. {_ADVICE}"
             )
         if record.has_finished:
             raise KeyFinishedError(f"a job with the key {key!r} has finished, and its output is gone")
@@ -71,8 +83,16 @@ def digests_of(key: str, program: Program) -> tuple[str, str]:
     return _digest(key), _work_of(program)
 
 
+def place_of(
+    key: str, series: str, passable: Iterable[str] = (), abandon: Iterable[str] = ()
+) -> SeriesPlace | None:
+    if not series:
+        return None
+    return SeriesPlace(_digest(series), key, list(map(_digest, passable)), list(map(_digest, abandon)))
+
+
 def _work_of(program: Program) -> str:
-    return _digest([program.script, program.arguments])
+    return _digest([program.script, program.arguments, *filter(None, [program.series])])
 
 
 def _digest(value: object) -> str:

@@ -96,15 +96,21 @@ class JobRecord(Record):
     last_heard_at: float | None = None  # If its program ended while no controller led.
     # Of names that a child may train again, the runs that it or its children loaded, and in which attempt.
     loaded: dict[str, int] = {}
+    is_abandoned: bool = False  # Its series has gone on without it.
+    is_pinned: bool = False  # As its attempt's last `NoteCall` said.
+
+    @property
+    def series(self) -> str:
+        return self.program.series if self.program else ""
 
     @property
     def has_open_key(self) -> bool:
-        return bool(self.user_key) and self.state != "finished"
+        return bool(self.user_key) and self.state != "finished" and not self.is_abandoned
 
     @property
     def may_go_on(self) -> bool:
         """Whether it has ended, and a `submit` with its key would start it again."""
-        return bool(self.user_key) and self.state in ("failed", "cancelled")
+        return self.has_open_key and self.state in ("failed", "cancelled")
 
     @property
     def caller(self) -> Caller:

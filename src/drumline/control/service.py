@@ -72,7 +72,7 @@ class ProgramService:
 
         self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
             messages.OpenJob: jobs.open,
-            messages.Submit: jobs.submit,
+            messages.Submit: state.series.submit,
             messages.GetLibraries: answering(self._libraries),
             messages.Attach: self._attach,
             messages.ConfirmAttempt: answering(self._confirm),

@@ -16,6 +16,7 @@ from drumline.control.membership import Membership
 from drumline.control.outbox import Outbox
 from drumline.control.runs import Runs
 from drumline.control.scheduling.allocator import Allocator
+from drumline.control.series import Series
 
 TERM_IDS_KEPT = 32
 
@@ -44,6 +45,7 @@ class ClusterState:
         for job in jobs.all.values():
             if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
                 self.keys.keep(job.record)
+        self.series = Series(jobs, self.keys)
         jobs.on_new_key = self.keys.check_new
         self.archive = Archive(outbox, stored, wall_clock)
         self.logs = KeptLogs(outbox, schema.load(stored, schema.OutputRecord))

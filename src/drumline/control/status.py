@@ -151,6 +151,7 @@ class StatusBoard:
             ended_at=record.last_heard_at or record.ended_at,
             retried_at=record.retried_at,
             key=record.user_key,
+            series=record.series or None,
             priority=record.priority,
             timed_out=record.timed_out,
             lacks_program=self._jobs.lacks_program(record),
@@ -160,6 +161,8 @@ class StatusBoard:
 
     def _waiting_for(self, job: Job) -> str | None:
         record, queue = job.record, self._allocator.queue
+        if ahead := self._jobs.open_in_series(record.series, before=record):
+            return f"job {ahead[-1].id}, which comes before it in the series {record.series}"
         if record.program and not record.node:
             return "a machine that holds its program"
         if silence_s := self._silence_s(job):

@@ -26,6 +26,7 @@ class Shape(Struct, frozen=True):
     version: int = FORMAT_VERSION
     backup: str | None = None
     zones: int = 1
+    stable: int = 0  # How many of the first nodes are.
 
     @property
     def controller_ids(self) -> list[str]:

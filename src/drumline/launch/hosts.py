@@ -61,6 +61,7 @@ def become_node(
     zone: str | None = None,
     port: int = 0,
     is_task: bool = False,
+    is_stable: bool = False,
 ) -> NoReturn:
     """A task of a batch system ends when its standard input closes, and not on SIGTERM."""
     addresses = parse_addresses(controllers)
@@ -90,6 +91,7 @@ def become_node(
         host=listen or host,
         advertise=host,
         zone=zone or "",
+        is_stable=is_stable,
         port=port,
         lifeline_fd=0 if is_task else None,
         obeys_sigterm=not is_task,

@@ -45,6 +45,7 @@ class Sizing:
     controllers: int | None = None
     memory_limit: str | None = None  # Only for `drumline node`.
     zones: int | None = None
+    stable: int | None = None
 
     def __post_init__(self) -> None:
         if self.nodes is not None and not 1 <= self.nodes <= MAX_NODES:
@@ -151,6 +152,7 @@ class LocalCluster:
         shape = Shape(
             addresses, nodes, slots, capacity, backup=before.backup, zones=sizing.zones or before.zones
         )
+        shape = replace(shape, stable=before.stable if sizing.stable is None else sizing.stable)
         only_grows = shape.nodes >= before.nodes and shape == replace(before, nodes=shape.nodes)
         if running and not only_grows:
             raise LaunchError(
@@ -207,6 +209,7 @@ class LocalCluster:
                 lifeline_fd=self.lifeline_fd,
                 log_file=str(self.folder.log_file(id)),
                 zone=shape.zone_of(id),
+                is_stable=int(id[1:]) < shape.stable,
             )
             for id in shape.node_ids
         ]
@@ -248,6 +251,7 @@ def _new_shape(sizing: Sizing) -> Shape:
         slots=sizing.slots or sizes.default_slots(nodes),
         store_capacity=sizes.parse_memory(sizing.memory or sizes.default_memory(nodes)),
         zones=sizing.zones or 1,
+        stable=sizing.stable or 0,
     )
 
 

@@ -18,4 +18,5 @@ class NodeConfig(Struct, frozen=True):
     log_file: str | None = None  # Where its standard error goes, if it is to keep that file short.
     memory_limit: int | None = None  # For its store and all its processes.
     zone: str = ""
+    is_stable: bool = False
     obeys_sigterm: bool = True  # If not, it goes on serving checkpoints, and its programs start again.

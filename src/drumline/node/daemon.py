@@ -183,6 +183,7 @@ class NodeDaemon:
             store_capacity=config.store_capacity,
             cores=usable_cores(),
             zone=config.zone,
+            is_stable=config.is_stable,
             worker_bytes=self._memory.worker_bytes,
         )
 

@@ -1,6 +1,7 @@
 """The controller's log of a submitted program's calls, by which a later attempt finds its own again."""
 
 import re
+import shlex
 from typing import Literal
 
 from msgspec import Struct
@@ -16,6 +17,18 @@ LISTED_BYTES = 16 << 20
 
 class KeyFinishedError(Error):
     """Answers a `Submit` whose key's job finished long ago, or on the cluster that wrote the backup."""
+
+
+class SeriesStuckError(Error):
+    """Answers a `Submit` that would go past an unfinished key of its series."""
+
+    @classmethod
+    def behind(cls, series: str, keys: list[str]) -> "SeriesStuckError":
+        flags = " ".join(f"--abandon {shlex.quote(key)}" for key in keys)
+        return cls(
+            f"nothing was run, since the series {series!r} has not finished {', '.join(map(repr, keys))}. "
+            f"First submit that again, or give it up for good by adding {flags}"
+        )
 
 
 class LoggedCall(Struct, frozen=True):
@@ -35,6 +48,7 @@ class NoteCall(Request[None], id=201):
     caller: Caller
     index: int
     note: bytes
+    pins: bool | None = None  # Whether, from now on, the attempt does what no later one could take over.
 
 
 class ListCalls(Request[list[LoggedCall]], id=202):

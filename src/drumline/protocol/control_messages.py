@@ -484,6 +484,7 @@ class Submit(Request[str], id=124):
     priority: int = 0
     full: list[str] = []  # The nodes that had no room for the program.
     old_secret: bytes = b""  # Opens its key's log in the backup, if the token has changed. It is not stored.
+    abandon: list[str] = []  # Unfinished keys of its series.
 
 
 class GetLibraries(Request[Libraries | None], id=160):

@@ -11,6 +11,17 @@ def log_secret(token: bytes) -> bytes:
     return base64.urlsafe_b64encode(hmac.digest(token, b"logs of jobs", "sha256"))
 
 
+# Stands for a key's work among the finished keys, if it was given up.
+ABANDONED = "0" * 24
+
+
+class SeriesPlace(Struct):
+    series: str  # A digest, as are those of the other keys.
+    name: str  # Of its own key.
+    passable: list[str] = []  # Those that it may follow although the backup has them as open.
+    abandon: list[str] = []
+
+
 class _LogOrder(Struct, tag=True):
     backup_id: str
     cluster: str
@@ -22,6 +33,7 @@ class TakeKey(_LogOrder):
     """Stop any other cluster from adding to the key's log, and then read it."""
 
     old_secret: bytes = b""
+    place: SeriesPlace | None = None
 
 
 class CheckKey(_LogOrder):
@@ -34,6 +46,7 @@ class WriteLog(_LogOrder):
     follows: str  # The `writer` of another cluster's log that the job has gone on from.
     files: dict[str, int]  # With sizes: those that the changes add to. Without any, they are the whole log.
     changes: dict[str, bytes | None]  # To the controller's records.
+    place: SeriesPlace | None = None
 
 
 class KeyFound(Struct, tag=True):
@@ -42,6 +55,7 @@ class KeyFound(Struct, tag=True):
     writer: str = ""  # Of the log, if there is one.
     is_own: bool = False
     problem: str | None = None  # Why no job can go on from that log.
+    behind: list[str] = []  # The unfinished keys before it in its series. With any, nothing was taken.
 
 
 class LogWritten(Struct, tag=True):

@@ -171,6 +171,7 @@ class JobStatus(Struct):
     lacks_program: bool = False  # It is running, and no live node holds its program.
     retried_at: float | None = None  # When its last retry began. `started_at` is of its first try.
     is_submitted: bool = False
+    series: str | None = None
 
 
 class GangStatus(Struct):

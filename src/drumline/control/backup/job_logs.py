@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
 from drumline.control.effects import NotYet, RequestId
-from drumline.control.keys import digests_of
+from drumline.control.keys import digests_of, place_of
 from drumline.control.schema import FORMAT_VERSION, JobRecord, Record, load
 from drumline.control.state import ClusterState
 from drumline.errors import ClusterUnavailableError
@@ -185,9 +185,9 @@ class JobLogs:
                 taking.found = outcome
 
         self._pending, request = (self._outbox.now, take_in), taking.request
-        return TakeKey(
-            backup_id, self._state.cluster.id, *digests_of(key, request.program), request.old_secret
-        )
+        series, digests = request.program.series, digests_of(key, request.program)
+        place = place_of(key, series, self._state.series.passable(series), request.abandon)
+        return TakeKey(backup_id, self._state.cluster.id, *digests, request.old_secret, place)
 
     def _order_to_check(self, backup_id: str, job: JobRecord, log: _Log) -> CheckKey:
         def take_in(outcome: LogOutcome) -> None:
@@ -224,8 +224,9 @@ class JobLogs:
         files, held = (log.files, log.records) if log.records and len(log.files) < MOST_PARTS else ({}, {})
         changes = {name: records.get(name) for name in held | records if held.get(name) != records.get(name)}
         self._pending = self._outbox.now, take_in
+        term, place = self._state.term, place_of(job.user_key or "", job.series)
         return WriteLog(
-            backup_id, cluster.id, *_digests(job), self._state.term, cluster.runs, job.follows, files, changes
+            backup_id, cluster.id, *_digests(job), term, cluster.runs, job.follows, files, changes, place
         )
 
     def _due(self) -> Iterator[tuple[JobRecord, _Log]]:

@@ -16,7 +16,7 @@ from drumline.control.vouching import Vouching
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupState, RunVersion
-from drumline.protocol.call_messages import ListCalls, NoteCall
+from drumline.protocol.call_messages import ListCalls, NoteCall, SeriesStuckError
 from drumline.protocol.control_messages import (
     Commit,
     DeleteCheckpoint,
@@ -124,12 +124,15 @@ class BackupService:
         if (job := state.jobs.with_key(key)) and not job.record.may_go_on:
             return
         state.keys.check_new(key, request.program)
+        state.series.check(request)
         found = self._logs.take_key(key, request)
         if not found.is_own and load(
             found.records, RunRecord
         ):  # Only the backup's owner has their last word.
             self._take_over(record, request)
         self._logs.end_taking(key)
+        if found.behind:
+            raise SeriesStuckError.behind(request.program.series, found.behind)
         state.keys.adopt(found.finished)
         state.keys.check_new(key, request.program)
         adopt_job(state, key, request.program, found)

@@ -1,0 +1,46 @@
+"""The order of each series' keys, as docs/formats-backup.md gives it. Every method blocks."""
+
+import re
+
+from cryptography.fernet import Fernet, InvalidToken
+
+from drumline.backup.layout import Backup
+from drumline.backup.places import Place
+from drumline.protocol.job_log_messages import SeriesPlace
+
+_ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
+
+
+class SeriesFiles:
+    """A key's entry is written before its job does anything, and counts until the key is closed."""
+
+    def __init__(self, place: Place, seal: Fernet) -> None:
+        self._place, self._seal = place, seal
+
+    def open_keys(self, series: str) -> dict[str, str]:
+        """Each one's file, oldest first."""
+        entries = self._entries(series)
+        closed = {name.partition("-")[0] for name in Backup(self._place).finished_keys()}
+        for key in entries.keys() & closed:
+            self._place.delete(entries.pop(key))
+        return entries
+
+    def name_in(self, path: str) -> str:
+        try:
+            return self._seal.decrypt(self._place.read(path)).decode()
+        except InvalidToken:
+            return "KEY"  # Only the name is lost with the token. The key can still be given.
+
+    def join(self, place: SeriesPlace, key: str) -> None:
+        entries = self._entries(place.series)
+        if key not in entries:
+            last = max(
+                (int(path.rpartition("/")[2].partition("-")[0]) for path in entries.values()), default=0
+            )
+            self._place.write(
+                f"series/{place.series}/{last + 1}-{key}", self._seal.encrypt(place.name.encode())
+            )
+
+    def _entries(self, series: str) -> dict[str, str]:
+        found = filter(None, map(_ENTRY.fullmatch, self._place.sizes(f"series/{series}")))
+        return {e[2]: f"series/{series}/{e[0]}" for e in sorted(found, key=lambda e: (int(e[1]), e[2]))}

@@ -1,0 +1,94 @@
+"""The jobs of a series run one at a time, and never past an unfinished one."""
+
+import pytest
+
+from drumline.control import jobs
+from drumline.errors import Error
+from drumline.protocol.call_messages import SeriesStuckError
+from drumline.protocol.control_messages import CancelJob, DriverEnded
+from drumline.protocol.types import Caller
+from tests.control.harness import Bench
+
+
+def night(bench, key, series="nights", **options):
+    return bench.submit(key=key, series=series, **options).result()
+
+
+def job(bench, id):
+    return next(each for each in bench.status().jobs if each.id == id)
+
+
+def end(bench, id, code):
+    ran = job(bench, id)
+    bench.send(DriverEnded(Caller(id, ran.attempt), code), bench.nodes[ran.node].peer)
+    bench.wait(0.2)
+
+
+def placed(bench):
+    return [each.key for each in bench.status().jobs if each.state == "running" and each.node]
+
+
+def test_nights_take_turns_in_the_order_in_which_they_came():
+    bench = Bench()
+    first, second, third = (night(bench, key) for key in "123")
+    night(bench, "other", series="others")
+    bench.restart_controller()
+    bench.wait(400)
+    assert placed(bench) == ["1", "other"]
+    assert job(bench, third).waiting_for == f"job {second}, which comes before it in the series nights"
+    end(bench, first, 0)
+    assert placed(bench) == ["2", "other"]
+
+
+def test_no_night_goes_past_an_unfinished_one_until_that_has_finished():
+    bench = Bench()
+    first, second = night(bench, "1"), night(bench, "2")
+    end(bench, first, 1)
+    assert (job(bench, second).exit_code, job(bench, second).attempt_nodes) == (75, [])
+    with pytest.raises(SeriesStuckError, match=r"--abandon 1$"):
+        night(bench, "2")
+    with pytest.raises(SeriesStuckError, match=r"--abandon 1 --abandon 2$"):
+        night(bench, "3")
+    assert [night(bench, key) for key in "12"] == [first, second]
+    night(bench, "3")
+    end(bench, first, 0)
+    assert placed(bench) == ["2"]
+
+
+def test_an_abandoned_night_never_goes_on():
+    bench = Bench()
+    bench.send(CancelJob(night(bench, "1"))).result()
+    with pytest.raises(SeriesStuckError):
+        night(bench, "2", abandon=["one"])
+    assert night(bench, "2", abandon=["1"]) == night(bench, "2", abandon=["1"])
+    bench.restart_controller()
+    assert placed(bench) == ["2"]
+    with pytest.raises(Error, match="was abandoned"):
+        night(bench, "1")
+
+
+def test_only_an_ended_key_of_the_same_series_is_abandoned():
+    bench = Bench()
+    night(bench, "1")
+    with pytest.raises(Error, match="drumline cancel j1"):
+        night(bench, "2", abandon=["1"])
+    bench.send(CancelJob(other := night(bench, "other", series="others"))).result()
+    night(bench, "2", abandon=["other"])
+    assert night(bench, "other", series="others") == other
+
+
+def test_a_retry_cannot_leave_its_series():
+    bench = Bench()
+    bench.send(CancelJob(night(bench, "1"))).result()
+    with pytest.raises(Error, match="another program, series"):
+        night(bench, "1", series="")
+
+
+def test_an_unfinished_night_is_not_forgotten(monkeypatch):
+    monkeypatch.setattr(jobs, "ENDED_JOBS_KEPT", 1)
+    bench = Bench()
+    end(bench, night(bench, "1"), 1)
+    for key in "abc":
+        end(bench, night(bench, key, series=""), 0)
+    with pytest.raises(SeriesStuckError):
+        night(bench, "2")
