@@ -1,17 +1,21 @@
 """Real clusters for tests. `tests.support.cluster.Cluster` has the helpers."""
 
+import argparse
 import contextlib
+import fcntl
 import os
+import pickle
 import resource
+from pathlib import Path
 
 import pytest
 
-from tests.support import fake_s3, network
+from tests.support import apart, fake_s3, network
 from tests.support.cluster import Cluster
 from tests.support.early_failures import EarlyFailures
 from tests.support.no_skips import NoSkips
 from tests.support.order import SlowestFirst
-from tests.support.processes import heed_ctrl_c
+from tests.support.processes import OWNER, heed_ctrl_c
 from tests.support.quick import QuickRun
 
 SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
@@ -21,6 +25,8 @@ def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="skip every test that starts a process")
     parser.addoption("--no-skips", action="store_true", help="fail every test that lacks a tool or a right")
     parser.addoption("--save-durations", action="store_true", help="record which test files are slowest")
+    parser.addoption("--jobs", type=int, help="run each file in a process of its own, so many at a time")
+    parser.addoption("--part", help=argparse.SUPPRESS)  # Given to each of those processes.
 
 
 def pytest_itemcollected(item):
@@ -33,11 +39,17 @@ def pytest_configure(config):
     os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
     # As every process of a cluster does. Some tests run whole gangs as threads, with over 1,024 sockets.
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    os.environ[OWNER] = str(os.getpid())
+    part, jobs = config.getoption("part"), config.getoption("jobs")
+    config.pluginmanager.register(order := SlowestFirst(config.getoption("save_durations") and not part))
+    if part:
+        config.pluginmanager.register(apart.Part(config, part))
+    elif jobs:
+        config.pluginmanager.register(apart.Leader(jobs, order.divide), "leader")
     # Linux shares the CPU between sessions. In one, all workers of a busy host have under two cores together.
     if hasattr(config, "workerinput"):
         os.setsid()
     heed_ctrl_c()
-    config.pluginmanager.register(SlowestFirst(config.getoption("save_durations")))
     if config.getoption("quick"):
         config.pluginmanager.register(QuickRun())
     if config.getoption("no_skips"):
@@ -58,6 +70,23 @@ def _no_outside_cluster(tmp_path_factory):
         for name in ("AWS_CONFIG_FILE", "AWS_SHARED_CREDENTIALS_FILE", "BOTO_CONFIG"):
             patch.setenv(name, os.devnull)
         yield
+
+
+@pytest.fixture(scope="session")
+def made_once(pytestconfig, tmp_path_factory):
+    """`made_once(name, make)` is `make(folder)`. With `--jobs`, one process calls it for all the others."""
+    part = pytestconfig.getoption("part")
+    shared = Path(part).parent if part else tmp_path_factory.getbasetemp()
+
+    def get(name, make):
+        with open(shared / f"{name}.pickle", "a+b") as kept:
+            fcntl.flock(kept, fcntl.LOCK_EX)
+            if not kept.seek(0, os.SEEK_END):
+                kept.write(pickle.dumps(make(tmp_path_factory.mktemp(name))))
+            kept.seek(0)
+            return pickle.load(kept)
+
+    return get
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,5 @@
 import contextlib
+from functools import partial
 
 import pytest
 
@@ -9,20 +10,20 @@ from tests.support.source import copy_package
 
 
 @pytest.fixture(scope="session")
-def small_logs(tmp_path_factory):
-    return generate_logs(tmp_path_factory.mktemp("logs"))
+def small_logs(made_once):
+    return made_once("logs", generate_logs)
 
 
 @pytest.fixture(scope="session")
-def job(small_logs, tmp_path_factory):
+def job(small_logs, made_once):
     """The small nightly job: a gang of 4, and 20 epochs of 262 steps."""
-    return prepare(small_logs, tmp_path_factory.mktemp("job"))
+    return made_once("job", partial(prepare, small_logs))
 
 
 @pytest.fixture(scope="session")
-def short_job(small_logs, tmp_path_factory):
+def short_job(small_logs, made_once):
     """The same for 3 epochs."""
-    return prepare(small_logs, tmp_path_factory.mktemp("job"), epochs=3)
+    return made_once("short-job", partial(prepare, small_logs, epochs=3))
 
 
 @pytest.fixture

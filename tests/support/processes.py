@@ -17,6 +17,7 @@ from tests.support.machines import signal_machines
 from tests.support.waiting import PATIENCE_S, wait_for
 
 SHOWN_CHARACTERS = 8000
+OWNER = "PYTEST_PID"  # This variable tells a test's processes from those of tests beside it.
 WARDEN = "drumline.node.warden"
 ENDED = psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD  # The second, while it is being reaped.
 
@@ -33,8 +34,8 @@ def _was_passed_on(pid):
     with contextlib.suppress(OSError):
         if f"\nTgid:\t{pid}\n".encode() not in Path(f"/proc/{pid}/status").read_bytes():
             return True
-        owner = re.search(rb"PYTEST_XDIST_WORKER=(\w+)", Path(f"/proc/{pid}/environ").read_bytes())
-        return bool(owner) and owner[1] != os.environb.get(b"PYTEST_XDIST_WORKER")
+        owner = re.search(rf"{OWNER}=(\d+)", os.fsdecode(Path(f"/proc/{pid}/environ").read_bytes()))
+        return bool(owner) and owner[1] != os.environ.get(OWNER)
     return False
 
 

@@ -1,9 +1,11 @@
+from functools import partial
+
 import pytest
 
 from tests.faults.trial import prepare
 
 
 @pytest.fixture(scope="session")
-def gated_job(small_logs, tmp_path_factory):
+def gated_job(small_logs, made_once):
     """`short_job` with gates."""
-    return prepare(small_logs, tmp_path_factory.mktemp("job"), epochs=3, workload="scenarios.gated_workload")
+    return made_once("gated-job", partial(prepare, small_logs, epochs=3, workload="scenarios.gated_workload"))
