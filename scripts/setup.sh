@@ -86,6 +86,22 @@ with_own_pids() {
     "$@"
 }
 
+count_cores() {
+    env -u OMP_NUM_THREADS -u OMP_THREAD_LIMIT nproc  # It would give these variables' value.
+}
+
+# A test's cluster has several processes, which together keep a little more than one core busy.
+test_jobs() {
+    echo $(( (3 * $(count_cores) + 1) / 4 ))
+}
+
+# copy_checkout FOLDER, with changes that are not yet committed. It shares no caches with this one.
+copy_checkout() {
+    mkdir "$1"
+    git ls-files -z --cached --others --exclude-standard |
+        tar --create --null --ignore-failed-read --files-from - | tar --extract --directory "$1"
+}
+
 install_for_tests() {
     install_python --constraint requirements-dev.txt --editable '.[dev]' torch==2.13.0 lightning==2.6.6 &
     local python=$!

@@ -29,6 +29,12 @@ class Leader:
     def __init__(self, jobs, divide):
         self._jobs, self._divide = jobs, divide
 
+    def pytest_sessionstart(self, session):
+        """Rewriting assertions would be a third of the collection, for which all others wait."""
+        sys.meta_path[:] = [
+            each for each in sys.meta_path if each is not session.config.pluginmanager.rewrite_hook
+        ]
+
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtestloop(self, session):
         if session.testsfailed or session.config.option.collectonly:
