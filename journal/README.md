@@ -180,6 +180,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One actor system for tasks, executors and members](one-actor-system.md)
 - [What workers inherit from the program](what-workers-inherit.md)
 - [Comparing large values at every call](comparing-at-every-call.md)
+- [Changed variables are declared](declared-variables.md), which replaces the next four
 - [Flags that say "set up"](set-up-flags.md)
 - [A simpler rule for such flags, and why it lost](simpler-rules-for-flags.md)
 - [A missed set-up is found by its values](set-ups-by-their-values.md)

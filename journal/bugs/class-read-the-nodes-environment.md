@@ -8,4 +8,4 @@
 Libraries' imports, and all later code, still read the node's. Copying members and defaults instead would have missed bounds, and models that contain the model.
 Refusing any difference would have hit a default such as `os.cpu_count()`.
 
-**Test.** `tests/runtime/test_set_ups.py`: `test_classes_have_what_they_read_from_the_programs_environment`.
+**Test.** `tests/runtime/test_programs_settings.py`: `test_classes_have_what_they_read_from_the_programs_environment`.

@@ -6,7 +6,7 @@
 
 **Cause.** Polars' streaming engine evicts groups from a table with a randomly seeded hash. Polars also reads row groups in any order for a query that seems not to depend on it.
 
-**Fix.** Workers get an engine of their own. It keeps the rows' order, and collects in memory if the query has groups, gives floats, and scans at most 2 million rows. A file counts once, and 100 bytes of local JSON lines count as a row: an independent check (a model) found that those, and a file that was used twice, still streamed. An engine that the user names still counts.
+**Fix.** Workers get an engine of their own. It keeps the rows' order, and runs a query in memory if its plan has an aggregation. A sink or `collect_batches` collects that first. Up to 0.7.0 this held only for `collect`, for a result with floats, and up to an estimated 2 million rows, which left the bug open for all else. An engine that the user names still counts.
 
 | Tried, on one thread | Result |
 |---|---|
@@ -17,6 +17,6 @@
 | `pl.set_random_seed`, one partition of groups, or `POLARS_FORCE_SORTED_GROUP_BY` | 4 results in 4 calls, for 50 groups |
 | In memory whatever the input's size | A sum by group of those 40 million rows peaked at 2,370 MB in place of 124. An independent check (a model) had a sound task killed by it |
 
-So a sum over larger files, or over a source of unknown size, is still open, as an expected failure. Sinks, `collect_batches` and `collect_async` also stream.
+So the right bits cost memory: a task that runs out of it fails loudly, where the estimate gave other bits silently. A sink with `lazy=True` hides its input from the engine, and gave 4 results in 4 calls in memory too, so it is refused.
 
 **Test.** `tests/runtime/test_polars_engine.py`.

@@ -1,5 +1,7 @@
 """Workers have what the program has at each call: its folder, its modules and their variables."""
 
+import textwrap
+
 import pytest
 
 SETTINGS = """
@@ -47,6 +49,12 @@ def run(cluster, program, **modules):
     for name, source in modules.items():
         cluster.write(source, f"{name}.py")
     return cluster.run(EVERY_WAY + program).stdout.splitlines()
+
+
+def run_sent(cluster, program, **modules):
+    """Each module declares that its variables travel."""
+    sent = {name: f"{textwrap.dedent(source)}\n__sent__ = ['*']" for name, source in modules.items()}
+    return run(cluster, program, **sent)
 
 
 def test_each_call_runs_in_the_programs_folder_at_that_moment(shared_cluster):
@@ -110,7 +118,7 @@ def test_what_the_program_sets_in_its_modules_reaches_workers(shared_cluster):
     print(*dl.get(refs))
     """
     expected = [" ".join([value] * 5) for value in ("{1}", "{2}", "{0}")]
-    assert run(shared_cluster, program, settings=SETTINGS) == [*expected, "{3} {4} {0}"]
+    assert run_sent(shared_cluster, program, settings=SETTINGS) == [*expected, "{3} {4} {0}"]
 
 
 def test_a_setting_from_before_drumline_was_imported_or_from_a_task_arrives_too(shared_cluster):
@@ -123,7 +131,7 @@ def test_a_setting_from_before_drumline_was_imported_or_from_a_task_arrives_too(
         return dl.train(lambda gang: (settings.RATE, settings.OPTIONS["decay"]), workers=1).values[0]
     print(dl.get([dl.remote(trial).remote(decay) for decay in (1, 2)]))
     """
-    assert run(shared_cluster, program, settings=SETTINGS) == ["[(7, 1), (7, 2)]"]
+    assert run_sent(shared_cluster, program, settings=SETTINGS) == ["[(7, 1), (7, 2)]"]
 
 
 def test_a_module_sees_the_settings_that_it_saw_when_the_program_imported_it(shared_cluster):
@@ -144,7 +152,7 @@ def test_a_module_sees_the_settings_that_it_saw_when_the_program_imported_it(sha
 def test_registries_and_handles_stay_each_processs_own(shared_cluster):
     registry = """
         import os, threading
-        __per_process__ = ["_is_ready"]
+        __per_process__ = ["_is_ready", "_log"]
         MODELS, NAMES, LOCK, _is_ready, _log = {}, [], None, False, None
         def register(cls):
             assert cls.__name__ not in MODELS and cls.__name__ not in NAMES
@@ -167,7 +175,7 @@ def test_registries_and_handles_stay_each_processs_own(shared_cluster):
     print(dl.get(dl.remote(read).remote()))
     """
     models = "from registry import register\n@register\nclass Wide: pass"
-    assert run(shared_cluster, program, registry=registry, models=models) == [
+    assert run_sent(shared_cluster, program, registry=registry, models=models) == [
         "(False, False, ['Wide'], ['Wide'])"
     ]
 
@@ -266,7 +274,7 @@ def test_an_array_of_a_module_that_is_changed_in_place_reaches_workers(shared_cl
     """
     scales = f"import numpy as np\nMEANS = np.zeros({length})"
     expected = ["3.0 3.0 3.0 3.0 3.0", "0.0 0.0 0.0 0.0 0.0", "4.0", "5.0"]
-    assert run(shared_cluster, program, scales=scales) == expected
+    assert run_sent(shared_cluster, program, scales=scales) == expected
 
 
 def test_one_item_of_a_large_array_reaches_a_tasks_later_calls(shared_cluster):
@@ -275,7 +283,9 @@ def test_one_item_of_a_large_array_reaches_a_tasks_later_calls(shared_cluster):
     task = dl.remote(lambda: table.ITEMS[1])
     print(*(dl.get(task.remote()) for table.ITEMS[1] in (3, 4)))
     """
-    assert run(shared_cluster, program, table="import numpy as np\nITEMS = np.zeros(10**6)") == ["3.0 4.0"]
+    assert run_sent(shared_cluster, program, table="import numpy as np\nITEMS = np.zeros(10**6)") == [
+        "3.0 4.0"
+    ]
 
 
 def test_what_a_modules_own_code_keeps_for_its_process_stays_behind(shared_cluster):
@@ -305,7 +315,7 @@ def test_what_a_modules_own_code_keeps_for_its_process_stays_behind(shared_clust
     read = lambda: (own.new_id()[0] != prefix, own.count, own.db.one(), own.RATE, own._day.day)
     print(dl.get(dl.remote(read).remote()))
     """
-    assert run(shared_cluster, program, own=own) == ["(True, 1, 1, 5, 2)"]
+    assert run_sent(shared_cluster, program, own=own) == ["(True, 1, 1, 5, 2)"]
 
 
 def test_shared_objects_keys_markers_and_reloads_follow_a_sweep(shared_cluster):
@@ -328,7 +338,7 @@ def test_shared_objects_keys_markers_and_reloads_follow_a_sweep(shared_cluster):
     importlib.reload(user)
     show()
     """
-    assert run(shared_cluster, program, shared=shared, user="from shared import CONFIG, RATE") == [
+    assert run_sent(shared_cluster, program, shared=shared, user="from shared import CONFIG, RATE") == [
         "(5, True, 1)",
         "(1, False, 1)",
         "(1, 'a', False, 1)",
@@ -434,7 +444,7 @@ def test_what_a_workers_own_import_added_to_a_list_outlasts_another_setting(shar
     print({dl.get(dl.remote(has_plugin).remote()) for registry.RATE in range(1, 30)})
     """
     plugin = "import registry\nregistry.NAMES.append('plugin')"
-    assert run(shared_cluster, program, registry="NAMES = []\nRATE = 0", plugin=plugin) == ["{True}"]
+    assert run_sent(shared_cluster, program, registry="NAMES = []\nRATE = 0", plugin=plugin) == ["{True}"]
 
 
 def test_a_gang_restarts_with_the_settings_that_it_began_with(shared_cluster):

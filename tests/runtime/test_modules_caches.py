@@ -5,6 +5,7 @@ import pytest
 MODULE = """
 import os
 
+__sent__ = ["*"]
 __per_process__ = ["_pids", "is_first", "opener"]
 _pids, _loads, _is_loaded, is_first, opener = {}, [], False, True, None
 OPTIONS, REGISTRY = {}, {}
@@ -87,7 +88,7 @@ def test_calls_from_several_threads_all_get_a_new_value(shared_cluster, ask):
 
 
 def test_threads_can_add_to_a_modules_dict_while_others_make_calls(shared_cluster):
-    shared_cluster.write("ENTRIES = {}\ndef get(key): return ENTRIES.get(key)", "entries.py")
+    shared_cluster.write("__sent__, ENTRIES = ['*'], {}\ndef get(key): return ENTRIES.get(key)", "entries.py")
     shared_cluster.run("""
 from concurrent.futures import ThreadPoolExecutor
 import sys, drumline as dl, entries

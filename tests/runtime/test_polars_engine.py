@@ -22,41 +22,40 @@ def test_a_lazy_sum_of_floats_in_a_task_has_the_same_bits_every_time(tmp_path, h
     assert len(dl.get(results.remote())) == 1
 
 
-@pytest.mark.parametrize("source", ["json lines", "one file twice"])
-def test_so_has_one_whose_plan_does_not_show_how_small_it_is(tmp_path, source):
-    pl.select(id=pl.int_range(1_100_000)).write_parquet(tmp_path / "a.parquet")
-    pl.select(id=pl.int_range(300_000)).write_ndjson(tmp_path / "a.json")
+def collected(query, how, path):
+    if how == "sink":
+        query.sink_parquet(path)
+    elif how == "batches":
+        return pl.concat(query.collect_batches())
+    return query.collect() if how == "collect" else pl.read_parquet(path)
 
-    @dl.remote
-    def results():
-        twice = pl.concat([pl.scan_parquet(tmp_path / "a.parquet")] * 2)
-        rows = pl.scan_ndjson(tmp_path / "*.json") if source == "json lines" else twice
-        query = rows.group_by(pl.col("id") % 500).agg(x=(1 / (pl.col("id") + 3)).sum()).sort("id")
-        return {tuple(query.collect()["x"]) for _ in range(5)}
 
+@pytest.mark.parametrize("how", ["collect", "sink", "batches"])
+@pytest.mark.parametrize("shape", ["groups", "whole", "as text"])
+def test_so_has_one_over_large_files_however_it_ends(tmp_path, how, shape):
+    pl.select(id=pl.int_range(2_100_000)).write_parquet(path := tmp_path / "a.parquet")
+    rows, total = pl.scan_parquet(path), (1 / (pl.col("id") + 3)).sum()
+    query = rows.group_by(pl.col("id") % 500).agg(x=total).sort("id")
+    query = {"groups": query, "whole": rows.select(x=total), "as text": query.cast(pl.String)}[shape]
+    results = dl.remote(lambda: {tuple(collected(query, how, tmp_path / "b")["x"]) for _ in range(4)})
     assert len(dl.get(results.remote())) == 1
 
 
-def test_a_sum_over_large_files_still_streams(tmp_path):
+def test_a_lazy_sink_of_one_is_refused(tmp_path):
+    query = pl.LazyFrame({"a": [1], "x": [0.5]}).group_by("a").sum()
+    with pytest.raises(dl.TaskError, match="Leave out lazy=True"):
+        dl.get(dl.remote(lambda: query.sink_parquet(tmp_path / "a", lazy=True).collect()).remote())
+    assert not (tmp_path / "a").exists()
+
+
+def test_a_query_without_an_aggregation_still_streams(tmp_path):
     pl.select(id=pl.int_range(1_000_000)).write_parquet(path := tmp_path / "a.parquet")
 
     @dl.remote
     def largest_batch():
         sizes, rows = [], pl.scan_parquet([path] * 5)
         rows = rows.map_batches(lambda frame: sizes.append(len(frame)) or frame, streamable=True)
-        rows.group_by(key=pl.col("id") % 50).mean().collect()
+        rows.sink_parquet(tmp_path / "b.parquet")
         return max(sizes)
 
     assert dl.get(largest_batch.remote()) <= 1_000_000
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Polars' streaming engine adds in a random order"
-)
-def test_a_sum_over_large_files_has_the_same_bits_every_time(tmp_path):
-    pl.select(id=pl.int_range(3_000_000)).write_parquet(path := tmp_path / "a.parquet")
-    query = (
-        pl.scan_parquet(path).group_by(pl.col("id") % 500).agg(x=(1 / (pl.col("id") + 3)).sum()).sort("id")
-    )
-    results = dl.remote(lambda: {tuple(query.collect()["x"]) for _ in range(10)})
-    assert len(dl.get(results.remote())) == 1

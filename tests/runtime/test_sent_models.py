@@ -11,7 +11,9 @@ HEAD = """
 
 
 def test_a_tensors_hooks_travel_as_they_are_at_each_call(shared_cluster):
-    shared_cluster.write("import torch; weight = torch.nn.Parameter(torch.ones(1))", "hooked.py")
+    shared_cluster.write(
+        "import torch; __sent__, weight = ['*'], torch.nn.Parameter(torch.ones(1))", "hooked.py"
+    )
     program = """
     import hooked, warnings
     warnings.filterwarnings("error", "backward hook")

@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from drumline.runtime.variables.pickling import NotingPickler
-from tests.runtime.test_as_the_program import run
+from tests.runtime.test_as_the_program import run, run_sent
 
 
 def copied(*values):
@@ -70,7 +70,7 @@ def check(cluster, module, script, whole, part):
         seen.append({{*dl.get([task.remote() for _ in range(12)]), *trained}})
     print(*seen)
     """
-    assert run(cluster, program, m=f"import numpy as np\n{module}") == ["{1} {5}"]
+    assert run_sent(cluster, program, m=f"import numpy as np\n{module}") == ["{1} {5}"]
 
 
 TEXTS = "np.array(list('abcd'), np.dtypes.StringDType())"
@@ -179,7 +179,7 @@ def test_a_list_joins_a_module_that_gets_it_later(shared_cluster):
     task = dl.remote(lambda: own.append(1) or sum(map(len, m.LISTS[:1])))
     print(*dl.get([task.remote() for m.LISTS[:] in ([[]], [own], [[], own], [own], [])]))
     """
-    assert run(shared_cluster, program, m="LISTS = []") == ["0 1 0 1 0"]
+    assert run_sent(shared_cluster, program, m="LISTS = []") == ["0 1 0 1 0"]
 
 
 def test_a_modules_object_in_a_closure_is_one_object_in_every_kind_of_call_and_in_a_retry(shared_cluster):
@@ -192,7 +192,7 @@ def test_a_modules_object_in_a_closure_is_one_object_in_every_kind_of_call_and_i
         print(*every_way(ask), dl.get(dl.remote(crash).remote()))
     main(m.ROWS)
     """
-    assert run(shared_cluster, program, m="ROWS = []")[-1] == "2 2 2 2 2 2"
+    assert run_sent(shared_cluster, program, m="ROWS = []")[-1] == "2 2 2 2 2 2"
 
 
 @pytest.mark.parametrize("row", ["[0]", "np.zeros(1, int)"])

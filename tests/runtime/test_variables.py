@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.runtime.test_as_the_program import run
+from tests.runtime.test_as_the_program import run, run_sent
 from tests.runtime.test_settings_and_state import answer
 
 
@@ -129,6 +129,7 @@ ORDINARY = """
     import argparse, collections, concurrent.futures, contextvars, dataclasses, enum, functools
     import logging, os, re, socket, sqlite3, sys, threading, typing, weakref
     from os import environ
+    __per_process__ = ["_socket"]
     import botocore.session, numpy as np, polars as pl, torch
     log, PATTERN, OUT = logging.getLogger(__name__), re.compile("a+"), sys.stdout
     log.addHandler(HANDLER := logging.NullHandler())
@@ -146,9 +147,9 @@ ORDINARY = """
     class Colour(enum.Enum): RED = 1
     class Store:
         def __init__(self):
-            self.lock, self.rate, self.rng, self.db = threading.Lock(), 1, np.random.default_rng(), None
+            self.lock, self.rate, self.rng = threading.Lock(), 1, np.random.default_rng()
+            self.db = sqlite3.connect(":memory:")
         def one(self):
-            self.db = self.db or sqlite3.connect(":memory:")
             return self.db.execute("select 1").fetchone()[0]
     STORE, LATER, _socket = Store(), None, None
     @functools.singledispatch
@@ -180,7 +181,7 @@ def test_an_ordinary_module_is_not_refused_and_its_settings_arrive(shared_cluste
     draw = dl.remote(lambda: [m.rng.random(), m.STORE.rng.random()])
     print(len({*sum(dl.get([draw.remote() for _ in range(10)]), [])}))
     """
-    assert run(shared_cluster, program, ordinary=ORDINARY) == ["({1}, 2, 2, 2) True", "True", "20"]
+    assert run_sent(shared_cluster, program, ordinary=ORDINARY) == ["({1}, 2, 2, 2) True", "True", "20"]
 
 
 @pytest.mark.parametrize(
@@ -234,9 +235,9 @@ def test_a_tasks_change_reaches_its_own_calls_in_a_module_that_it_has_not_import
         return dl.get(dl.remote(lambda: __import__("alias").CONFIG["rate"]).remote())
     print(*dl.get([dl.remote(trial).remote(rate) for rate in (2, 3)]))
     """
-    assert run(shared_cluster, program, base="CONFIG = {'rate': 1}", alias="from base import CONFIG") == [
-        "2 3"
-    ]
+    assert run_sent(
+        shared_cluster, program, base="CONFIG = {'rate': 1}", alias="from base import CONFIG"
+    ) == ["2 3"]
 
 
 def test_a_module_that_only_workers_import_follows_a_sweep(shared_cluster):
@@ -273,7 +274,7 @@ def test_an_import_sees_a_registry_without_its_own_entry(shared_cluster):
     print(dl.get(dl.remote(read).remote()))
     """
     modules = {name: f"import names\nnames.add({name!r})" for name in ("first", "second")}
-    assert run(shared_cluster, program, names=registry, **modules) == ["['first', 'second']"]
+    assert run_sent(shared_cluster, program, names=registry, **modules) == ["['first', 'second']"]
 
 
 LARGE = [
@@ -296,7 +297,7 @@ def test_every_change_to_a_large_value_in_a_burst_arrives(shared_cluster, table,
     {holder}[7] = 4
     print(*dl.get(refs), dl.get(task.remote()))
     """
-    assert run(shared_cluster, program, m=f"TABLE = {table}") == ["0 0 0 2 0 0 0 0 3 4"]
+    assert run_sent(shared_cluster, program, m=f"TABLE = {table}") == ["0 0 0 2 0 0 0 0 3 4"]
 
 
 @pytest.mark.parametrize(
@@ -318,7 +319,9 @@ def test_a_change_arrives_however_the_task_reaches_the_module(shared_cluster, re
     task, x = dl.remote(lambda x: {read}), {argument}
     print(*dl.get([task.remote(x) for TABLE[7] in (0, 0, 0, 2, 0)]))
     """
-    assert run(shared_cluster, program, m="TABLE = [0] * 10**5\ndef read(): return TABLE[7]") == ["0 0 0 2 0"]
+    assert run_sent(shared_cluster, program, m="TABLE = [0] * 10**5\ndef read(): return TABLE[7]") == [
+        "0 0 0 2 0"
+    ]
 
 
 def test_tasks_that_cannot_reach_a_module_do_not_compare_its_values(shared_cluster):
@@ -365,7 +368,7 @@ def test_every_change_to_a_long_dict_arrives(shared_cluster, holder):
     print(*dl.get(refs))
     """
     module = "TABLE = dict.fromkeys(range(10**4), 0)"
-    assert run(shared_cluster, program, m=module) == ["0 0 0 2 0 0 0 0 3 3 3 3 3"]
+    assert run_sent(shared_cluster, program, m=module) == ["0 0 0 2 0 0 0 0 3 3 3 3 3"]
 
 
 @pytest.mark.parametrize("table", ["dict.fromkeys(range(10**5), 0)", "[0] * 10**6", *LARGE[1:]])
@@ -402,7 +405,7 @@ def test_each_change_to_a_model_between_two_results_arrives(shared_cluster):
     print(all(seen))
     """
     module = "from torch import nn\nNET = nn.Sequential(*(nn.Linear(1, 1) for _ in range(9)))"
-    assert run(shared_cluster, program, m=module) == ["True"]
+    assert run_sent(shared_cluster, program, m=module) == ["True"]
 
 
 def test_what_an_enum_has_read_from_the_programs_environment_arrives(shared_cluster):
@@ -419,12 +422,6 @@ def test_what_an_enum_has_read_from_the_programs_environment_arrives(shared_clus
 def test_a_view_still_shares_the_memory_of_an_array_that_the_program_has_changed(shared_cluster):
     module = "import numpy as np\nALL = np.zeros(4, int)\nPART = ALL[:2]"
     assert answer(shared_cluster, module, "m.ALL += 1", "m.ALL.fill(2) or m.PART[0]") == "2\n"
-
-
-def test_a_worker_makes_a_set_up_that_the_program_has_made_behind_a_flag(shared_cluster):
-    module = "import decimal\nis_ready = False\ndef digits():\n    global is_ready\n    if not is_ready:\n"
-    module += "        decimal.getcontext().prec, is_ready = 2, True\n    return decimal.getcontext().prec"
-    assert answer(shared_cluster, module, "m.digits()", "m.digits()") == "2\n"
 
 
 def test_an_earlier_copy_is_given_to_a_gang_and_its_query(shared_cluster):
@@ -469,20 +466,3 @@ def test_a_worker_does_not_train_or_write_again_by_importing_a_module(shared_clu
         "import drumline as dl, acts\ndl.get(dl.remote(acts.one).remote())", check=False
     )
     assert "each worker that imports it would do that again" in result.stderr
-
-
-def test_a_job_of_release_0_5_keeps_the_digests_of_its_settings(shared_cluster):
-    program = """
-    import os, drumline as dl, old_settings as m
-    from drumline.data.reruns.description import digest_of
-    os.environ["DRUMLINE_JOB_NONCE"] = "1"
-    m.RATE, m.OPTIONS["shift"], m.SIZES.width, m.Defaults.depth = 2, 5, 3, 4
-    m.WORDS.extend("abc")
-    print(digest_of(m.total))
-    """
-    module = """
-    class Defaults: depth = 0
-    RATE, OPTIONS, WORDS, SIZES, FIXED = 1, {"shift": 0, "other": [1]}, [], Defaults(), 7
-    def total(): return RATE + OPTIONS["shift"] + len(WORDS) + SIZES.width + Defaults.depth + FIXED
-    """
-    assert run(shared_cluster, program, old_settings=module) == ["a77cee18c99df04840f21bd2a7549b3f"]

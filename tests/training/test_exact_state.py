@@ -38,6 +38,7 @@ from tests.formats.test_carried_state import run
 
 SAVED_AT, STEPS = 3, 7
 EXACT, OBSTRUCTED = [], []
+__sent__ = ["counted"]
 counted = 0
 
 

@@ -32,7 +32,6 @@ class Module(Struct, frozen=True):
     after: bytes | None = None  # Its own, as that ended.
     refusal: str | None = None
     environment: dict[bytes, bytes | None] = {}  # Variables that its import must find as the program's did.
-    has_set_ups: bool = True  # False spares each worker the search for them.
     asks_for_environment: bool = False  # For the variables that its import reads, beyond those above.
 
 

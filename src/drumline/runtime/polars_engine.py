@@ -2,67 +2,71 @@
 
 import contextlib
 import copy
-import math
 import os
 import re
+from collections.abc import Callable
 from typing import Any
 
 import polars as pl
 
-MOST_SCANNED_ROWS = 2_000_000  # Larger files may not fit in memory.
-_JSON_ROW_BYTES = 100
-_PACKED, _EXPANSION = (".gz", ".gzip", ".zst", ".zstd", ".zz"), 10
-_SCAN = re.compile(r"(\w*) SCAN(.*)(?:\n(?!.* SCAN).*)*")  # With the lines up to the next one.
-_ESTIMATE = re.compile(r"ESTIMATED ROWS: (\d+)")
+from drumline.errors import Error
+
+# In a plan: groups, windows, and the reductions that add up a whole column.
+_AGGREGATION = re.compile(r"AGGREGATE|\.(over|sum|mean|std|var|product|skew|kurtosis|entropy)\(|corr|covar")
+_SINK = re.compile(r"^\s*SINK \((?!memory)", re.MULTILINE)
 
 
 class _Repeatable(pl.StreamingEngine):
-    """Streaming adds up a group's floats in a random order. All else still streams, to spare memory."""
+    """Streaming adds up floats in a random order. All else still streams, to spare memory."""
 
     def collect(self, lf: pl.LazyFrame, *, optimizations: pl.QueryOptFlags, **options: Any) -> Any:
         return _engine_for([lf]).collect(lf, optimizations=_in_order(optimizations), **options)
 
+    def collect_async(self, lf: pl.LazyFrame, *, optimizations: pl.QueryOptFlags, **options: Any) -> Any:
+        return _engine_for([lf]).collect_async(lf, optimizations=_in_order(optimizations), **options)
+
     def collect_all(self, lfs: Any, *, optimizations: pl.QueryOptFlags) -> list[pl.DataFrame]:
         return _engine_for(lfs := list(lfs)).collect_all(lfs, optimizations=_in_order(optimizations))
+
+    def collect_all_async(self, lfs: Any, *, optimizations: pl.QueryOptFlags, **options: Any) -> Any:
+        engine = _engine_for(lfs := list(lfs))
+        return engine.collect_all_async(lfs, optimizations=_in_order(optimizations), **options)
+
+
+def _collecting_first(method: str) -> Callable[..., Any]:
+    """A sink streams under any engine, so it gets the aggregation's result."""
+
+    def run(self: _Repeatable, lf: pl.LazyFrame, *arguments: Any, **options: Any) -> Any:
+        if _engine_for([lf]).name == "in-memory" and _aggregates(lf):
+            lf = self.collect(lf, optimizations=options["optimizations"]).lazy()
+        return getattr(pl.StreamingEngine(), method)(lf, *arguments, **options)
+
+    return run
+
+
+for _method in "sink_parquet", "sink_ipc", "sink_csv", "sink_ndjson", "sink_batches", "collect_batches":
+    setattr(_Repeatable, _method, _collecting_first(_method))
 
 
 def _engine_for(queries: list[pl.LazyFrame]) -> pl.Engine:
     chosen = os.environ.get("POLARS_ENGINE_AFFINITY")  # The program's `pl.Config` comes this way too.
-    is_in_memory = chosen == "in-memory" if chosen else any(map(_is_small_sum_by_group, queries))
+    if not chosen and any(_aggregates(each) and _SINK.search(_plan_of(each)) for each in queries):
+        raise Error(
+            "a sink with lazy=True would add up this query's floats in a random order. "
+            "Leave out lazy=True, or put .collect().lazy() before the sink"
+        )
+    is_in_memory = chosen == "in-memory" if chosen else any(map(_aggregates, queries))
     return pl.InMemoryEngine() if is_in_memory else pl.StreamingEngine()
 
 
-def _is_small_sum_by_group(query: pl.LazyFrame) -> bool:
+def _aggregates(query: pl.LazyFrame) -> bool:
+    return bool(_AGGREGATION.search(_plan_of(query)))
+
+
+def _plan_of(query: pl.LazyFrame) -> str:
     with contextlib.suppress(pl.exceptions.PolarsError):  # The query raises it again, in its own words.
-        if "Float" in str(query.collect_schema()) and "AGGREGATE" in (plan := query.explain(optimized=False)):
-            return _scanned_rows(query, plan) <= MOST_SCANNED_ROWS
-    return False
-
-
-def _scanned_rows(query: pl.LazyFrame, plan: str) -> float:
-    """Files that the query uses twice count once. A source of unknown size counts as endless."""
-    scans = {
-        (each[1], each[2], estimate[1] if (estimate := _ESTIMATE.search(each[0])) else math.inf)
-        for each in _SCAN.finditer(plan)
-    }
-    rows = [float(count) for kind, _, count in scans if kind != "NDJson"]
-    return sum(rows) + (_json_bytes(query) / _JSON_ROW_BYTES if len(rows) < len(scans) else 0)
-
-
-def _json_bytes(query: pl.LazyFrame) -> float:
-    """Polars estimates no rows for these files, and only its unstable view of a plan names them all."""
-    try:
-        plan, paths = query._ldf.visit(), set()
-        pending = [plan.get_node()]
-        while pending:
-            plan.set_node(pending.pop())
-            pending += (inputs := plan.get_inputs())
-            if not inputs and getattr(node := plan.view_current_node(), "scan_type", [""])[0] == "ndjson":
-                paths.update(node.paths)
-        sizes = [os.path.getsize(path) * (_EXPANSION if path.endswith(_PACKED) else 1) for path in paths]
-        return sum(sizes) if sizes else math.inf
-    except Exception:  # They are not on a disk, or the view lacks some step.
-        return math.inf
+        return query.explain(optimized=False)
+    return ""
 
 
 def _in_order(optimizations: pl.QueryOptFlags) -> pl.QueryOptFlags:

@@ -23,7 +23,7 @@ import cloudpickle
 from drumline.errors import PicklingError
 from drumline.runtime.torch_compiler import forget_compiled
 from drumline.runtime.torch_hooks import reduced_with_hooks
-from drumline.runtime.variables.recording import record
+from drumline.runtime.variables.recording import OwnModule, record
 
 ALIGNMENT = 64
 _COUNT = struct.Struct("<cI")
@@ -76,7 +76,8 @@ class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, obj: Any) -> Any:
         cls = type(obj)
-        if issubclass(cls, ModuleType) and cls is not ModuleType and (name := obj.__name__) in sys.modules:
+        is_special = issubclass(cls, ModuleType) and cls is not ModuleType and not issubclass(cls, OwnModule)
+        if is_special and (name := obj.__name__) in sys.modules:
             return importlib.import_module, (name,)
         if cls is getattr(types, "LazyImportType", None):  # Python 3.15's `lazy import`.
             return operator.getitem, ((obj.resolve(),), 0)

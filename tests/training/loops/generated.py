@@ -361,4 +361,4 @@ def _placed(text, layout, rng):
     text = text.replace("SHARED", f"nonlocal {own}" if own else "pass")
     if shared := ", ".join(place for place in places.values() if place.startswith("global_")):
         text = re.sub(r"^( *)def .*:$", rf"\g<0>\n\1    global {shared}", text, flags=re.M)
-    return text + "\n"
+    return text + '\n__sent__ = ["*"]\n'

@@ -29,15 +29,17 @@ class Sheet(NamedTuple):
     holders: list[Path]
     per_process: list[Path]
     source: str  # Its digest. An actor may start after its module has been reloaded.
-    connections: dict[Path, str]  # A mark that changes whenever the variable has other connections.
+    undeclared: frozenset[Path]  # They have changed since the import. A worker must make the same, or refuse.
 
     def to_bytes(self) -> bytes:
-        return pickle.dumps(({path: tuple(each) for path, each in self.entries.items()}, *self[1:]), 5)
+        entries = {path: tuple(each) for path, each in self.entries.items()}
+        return pickle.dumps((entries, *self[1:-1], sorted(self.undeclared)), 5)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Sheet":
-        entries, *rest = pickle.loads(data)
-        return cls({path: Entry(*each) for path, each in entries.items()}, *rest)
+        entries, holders, per_process, source, undeclared = pickle.loads(data)
+        entries = {path: Entry(*each) for path, each in entries.items()}
+        return cls(entries, holders, per_process, source, frozenset(undeclared))
 
 
 class Copy:

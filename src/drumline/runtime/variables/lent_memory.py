@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
 from drumline.runtime.context import in_worker
+from drumline.runtime.variables import withholding
 from drumline.runtime.variables.capturing import Place, capturer, has_identity
 from drumline.runtime.variables.following import follower
 from drumline.runtime.variables.own import SCALARS, Unsent, parts_of
@@ -79,9 +80,11 @@ def modules_value(module: str, path: Path) -> Any:
     if in_worker() and len(path) == 1:
         value = follower.value_of(module, path)
         # The caller's is not None, and no set-up of the module would reach this other name for it.
-        return Unsent(f"{module}.{path[0]} is not set up in this process") if value is None else value
+        why = f"{module}.{path[0]} is not set up in this process. Use it by that name, and not by another"
+        return Unsent(why) if value is None else value
     follower.value_of(module, path[:1]) if in_worker() else importlib.import_module(module)
-    return _held_at(module, path)
+    withheld = withholding.stand_in(module, path)
+    return _held_at(module, path) if withheld is None else withheld
 
 
 def _held_at(name: str, path: Path) -> Any:
@@ -91,6 +94,8 @@ def _held_at(name: str, path: Path) -> Any:
 
 def _borrow(place: Place, steps: Steps, start: _Likeness | None) -> Any:
     whole = modules_value(*place)
+    if type(whole) is withholding.Withheld:
+        raise NotLentError(withholding.messages[place[0]][place[1]])
     value = _follow(by_likeness(_Same(whole), place, start.kind).get(start) if start else whole, steps)
     if value is ABSENT or value is None or type(value) is Unsent:
         raise NotLentError(

@@ -17,7 +17,7 @@ _MOST_PARTS, _MOST_OBJECTS = 10_000, 50_000
 
 class Originals:
     def __init__(self, values: Mapping[Path, Any]) -> None:
-        self.vacant: set[Spot] = set()  # Where this process has had None.
+        self._vacant: set[Spot] = set()  # Where the import left None.
         self._weak: dict[Spot, weakref.ref[Any]] = {}  # So that the program can free what it replaces.
         self._ids: dict[Spot, tuple[int, type]] = {}
         self._filled: set[Spot] = set()
@@ -37,7 +37,7 @@ class Originals:
         if any(each is generator for each in self._generators):
             return False
         path, steps = spot
-        was_vacant = any((path, steps[:length]) in self.vacant for length in range(len(steps) + 1))
+        was_vacant = any((path, steps[:length]) in self._vacant for length in range(len(steps) + 1))
         return was_vacant or spot in self._filled
 
     def _search(self, path: Path, whole: Any) -> None:
@@ -45,7 +45,7 @@ class Originals:
         seen = set()
         for steps, value in pending:
             if value is None:
-                self.vacant.add((path, steps))
+                self._vacant.add((path, steps))
             elif id(value) not in seen:
                 parts = None
                 with contextlib.suppress(Exception):  # A container's own code must not fail the import.

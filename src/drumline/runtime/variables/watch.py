@@ -24,9 +24,10 @@ import xxhash
 
 from drumline.runtime.code_names import READS_GLOBAL, names_used
 from drumline.runtime.variables import frames, tensors
+from drumline.runtime.variables.declarations import PER_PROCESS
 from drumline.runtime.variables.dict_versions import Version, has_version
 from drumline.runtime.variables.pickling import Pickle
-from drumline.runtime.variables.places import PER_PROCESS, attributes_of, namespace_of
+from drumline.runtime.variables.places import attributes_of, namespace_of
 from drumline.runtime.variables.reach import is_self_contained
 from drumline.runtime.variables.recording import record
 from drumline.runtime.variables.views import holders_in
@@ -174,7 +175,7 @@ def _globals_of(functions: list[types.FunctionType]) -> list[_Names]:
     for each in functions:
         names[id(each.__globals__)] |= _global_names(each.__code__)
     unlisted = {key: names[key].difference(space.get(PER_PROCESS, ())) for key, space in spaces.items()}
-    return [_Names(spaces[key], each) for key, each in unlisted.items() if each]
+    return [_Names(spaces[key], each) for key, each in unlisted.items() if each or PER_PROCESS in spaces[key]]
 
 
 @functools.lru_cache(1024)
@@ -249,7 +250,6 @@ class Watched:
             self.quick = Watch.of_all([self.quick, Watch([record.importing])]) or Watch((), [object])
         self.is_self_contained = is_self_contained(made)
         self.travels = bool(made.data) and not made.may_stay
-        self.opened = made.opened
         self.holders = holders_in(self.changing)
         self.ids = set(map(id, self.changing))
 

@@ -6,6 +6,7 @@ import sys
 from types import FunctionType, ModuleType
 
 from drumline.runtime.code_names import nested_code
+from drumline.runtime.variables.recording import OwnModule
 
 
 def is_a_name(key: object) -> bool:
@@ -24,7 +25,12 @@ def _own_words() -> set[object]:
 @functools.cache
 def _all_words() -> set[object]:
     """A look at those copies over 10 MB of the parent's pages."""
-    named = [each for one in list(sys.modules.values()) if type(one) is ModuleType for each in _in(one)]
+    named = [
+        each
+        for one in list(sys.modules.values())
+        if type(one) in (ModuleType, OwnModule)
+        for each in _in(one)
+    ]
     named += [each for cls in named if issubclass(type(cls), type) for each in _in(cls)]
     return _words_of([*gc.get_objects(), *named])
 

@@ -18,7 +18,8 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
-from drumline.runtime.variables.places import PER_PROCESS
+from drumline.runtime.variables.declarations import PER_PROCESS
+from drumline.runtime.variables.recording import OwnModule
 from drumline.training.member.carried import arrays, instances, mappings
 from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.exempt import is_exempt
@@ -118,6 +119,7 @@ def summary_of_array(array: Any) -> str:
 
 
 def class_name(cls: type) -> str:
+    cls = ModuleType if issubclass(cls, OwnModule) else cls  # As older records have it.
     return f"{cls.__module__}:{cls.__qualname__}"
 
 
