@@ -19,7 +19,9 @@ Another host's refusal counts as silence, since a firewall can send it. For the 
 | End work if any peer is silent | It closes every split of up to six hosts. But the loss of a lone controller's machine, if that has a node, would end all work everywhere |
 | The leader starts nothing while most nodes are silent | A job would not survive the loss of most machines, which is promised |
 
-**What is left.** If the leader is on the smaller side, the larger side sees just what it would see had the smaller lost its power, and the leader likewise. One of the last two rows is the price of closing that. So that side's programs run on, and its members keep slots that no leader could grant. Both have an expected failure, as the frozen machine has.
+**A leader on the smaller side.** The larger side then sees just what it would see had the smaller lost its power, and the leader likewise. So both go by time: on several hosts a node ends its work after 120 s without a leader, and the leader starts no program or gang for that long, unless it has evidence that the node could tell. The evidence is that most of that node's own peers were heard as its lease ran out, and had had a leader for long enough to say so. Counting half of all nodes would be wrong for a node whose five peers happen to be on its side, and would wait in vain for idle ones. The doubt is in the node's record, so the next leader waits too.
+
+The price is 120 s when most machines fall silent together, and that a longer outage of the controllers ends programs. A loss of up to three of seven hosts costs no more than before. A machine whose clock is frozen with it is a condition of the promises.
 
 **Cost.** A sound node ends its work when most controllers and half of its peers go together, and its actors are lost unless they may restart. A killed node whose socket had unread bytes closes by a reset, so its successors wait about 4 s. A new leader waits 1.1 s after it gives up on a node, where it could start at once.
 

@@ -153,14 +153,27 @@ def hold_escapes(warden: socket.socket) -> None:
     finally:
         for end in tie:
             os.close(end)
-    try:
-        listener = _load(_asking_about_escapes())
-    except OSError:  # Only the warden's search finds those that leave.
-        return warden.close()
+    listener = _load(_asking_about_escapes())
     socket.send_fds(warden, [b"."], [listener])
     os.close(listener)
     _warden = warden
     os.register_at_fork(after_in_child=warden.close)
+
+
+def obstacle() -> str:
+    """Why no process here can have a supervisor, or nothing. A filter is for good, so a fork tries one."""
+    ours, theirs = os.pipe()
+    if not (child := os.fork()):
+        try:
+            _load([])
+        except OSError as error:
+            os.write(theirs, str(error).encode())
+        finally:
+            os._exit(0)
+    os.close(theirs)
+    os.waitpid(child, 0)
+    with open(ours) as answer:
+        return answer.read()
 
 
 def _asking_about_escapes() -> _Rules:

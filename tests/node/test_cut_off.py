@@ -7,10 +7,12 @@ from collections import Counter
 
 import pytest
 
+from drumline import linux
 from drumline.control.peers import Peers
 from drumline.node.cut_off import SILENT_LOOKS, CutOffWatch
 from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import GetTimeWithLeader
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
@@ -83,3 +85,18 @@ def test_peers_are_on_other_hosts_and_none_is_asked_by_many(hosts, each, asked):
         assert len(own) == asked and node.address not in own
         assert hosts == 1 or not any(address.startswith(f"{node.host}:") for address in own)
     assert max(askers.values(), default=0) <= asked * each
+
+
+@pytest.mark.parametrize("has_other_hosts", [True, False])
+@with_rig
+async def test_on_several_hosts_it_ends_its_work_after_long_without_any_leader(rig, has_other_hosts):
+    watch, looks = CutOffWatch(KEY, "127.0.0.1", lambda: True), []
+    watch.note_answer(linux.boot_s() - LEADER_TIMEOUT_S)
+    watch._has_lost_leader = lambda: not looks.append(None)
+    with contextlib.ExitStack() as serving:
+        watch.heard = Heard(
+            0, 0, has_other_hosts=has_other_hosts, peers=[[start_peer("leaderless", serving)]]
+        )
+        waiting = asyncio.create_task(watch.wait(lambda: True))
+        await until(lambda: waiting.done() or len(looks) > 3)
+        assert waiting.cancel() != has_other_hosts

@@ -302,6 +302,7 @@ class Controller:
             self._nodes.give_up(id, "it fell silent")
         self._nodes.give_up_stuck()
         self._membership.ward_leases.expire()
+        self._nodes.review_splits()
         if self._rebuilt_at is None:
             return
         self._retry_waiting()

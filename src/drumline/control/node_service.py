@@ -17,6 +17,7 @@ from drumline.protocol.insight_messages import NoteOutput, NoteStacks
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
+SPLIT_LOOK_S = 0.25  # Outlasts the time until the next review.
 STUCK = "its store waits for a disk that does not answer"
 
 
@@ -110,6 +111,17 @@ class NodeService:
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
+        machine = self._allocator.table.machines.get(id)
+        if not machine or machine.leases or any(job.record.node == id for job in self._jobs.running.values()):
+            self._membership.doubt_silence(id, quiet_at)
+
+    def review_splits(self) -> None:
+        """Call it as time passes, before anything is started."""
+        splits = self._membership.splits
+        splits.review(self._membership.heard_since)
+        if splits.may_be_at_work:
+            for gang in self._runs.all.values():
+                self._state.generations.hold_back(gang, self._outbox.now + SPLIT_LOOK_S)
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)

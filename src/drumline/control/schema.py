@@ -63,6 +63,7 @@ class NodeRecord(Record):
     rebooted_as: str | None = None  # The name of its host, if that has booted again since.
     follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
     reach: str = ""  # Its `signal_reach`.
+    peers: list[list[str]] | None = None  # Its last, while it is dead and may be at work. See `Splits`.
 
 
 class JobRecord(Record):

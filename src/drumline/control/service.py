@@ -142,6 +142,8 @@ class ProgramService:
         has_lease = self._membership.spans_hosts or self._membership.is_out_of_reach(request.lease.node)
         if has_lease and not self._membership.ward_leases.is_quiet(request.lease.node):
             return False
+        if node and node.peers is not None:
+            return False
         return request.lease.node in table.machines or not node or node.state != "alive"
 
     def _close_job(self, request: messages.CloseJob) -> None:

@@ -6,10 +6,12 @@ from statistics import median_high, median_low
 from drumline.control.generations import GangRun
 from drumline.control.history import summary_of
 from drumline.control.jobs import Job
+from drumline.control.membership import NODES_NAMED
 from drumline.control.scheduling.demand import Demand
 from drumline.control.scheduling.step_model import Candidate
 from drumline.control.schema import NodeRecord, RunRecord
 from drumline.control.state import ClusterState
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
     ControllerStatus,
@@ -163,6 +165,11 @@ class StatusBoard:
         record, queue = job.record, self._allocator.queue
         if ahead := self._jobs.open_in_series(record.series, before=record):
             return f"job {ahead[-1].id}, which comes before it in the series {record.series}"
+        if silent := self._membership.splits.may_be_at_work:
+            return (
+                f"silent nodes to end their work ({', '.join(sorted(silent)[:NODES_NAMED])}), "
+                f"for up to {LEADER_TIMEOUT_S:g} s: so many are silent that the network may be split"
+            )
         if record.program and not record.node:
             return "a machine that holds its program"
         if silence_s := self._silence_s(job):

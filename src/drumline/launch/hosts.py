@@ -9,7 +9,7 @@ from typing import NoReturn
 
 import msgspec
 
-from drumline import linux
+from drumline import linux, seccomp
 from drumline.control.config import ControllerConfig
 from drumline.control.records.interface import ControllerPeer, find_etcd
 from drumline.durable import replace_file
@@ -68,6 +68,11 @@ def become_node(
     if host == EVERY_INTERFACE:
         raise LaunchError(f"others cannot reach {EVERY_INTERFACE}: give it as --listen, not as --host")
     host = host or _own_address_towards(addresses)
+    if not host.startswith("127.") and (obstacle := seccomp.obstacle()):
+        raise LaunchError(
+            f"this machine cannot join others ({obstacle}), since its processes could then write after they "
+            "have been replaced. Use Linux 5.7 or later, and let its container make seccomp filters"
+        )
     # Cloned machines often share a name, and nodes of one host share an address.
     id = id or f"{host}-{zlib.crc32(bytes(folder.path)) % 2**16:04x}"
     for what, name in ("id", id), ("zone", zone):

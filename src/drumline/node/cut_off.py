@@ -9,19 +9,21 @@ from functools import partial
 from drumline import linux
 from drumline.errors import Error
 from drumline.protocol.control_messages import Heard
-from drumline.protocol.health_messages import GetTimeWithLeader
-from drumline.protocol.leader_link import PING_TIMEOUT_S
+from drumline.protocol.health_messages import REJOINED_BY_S, GetTimeWithLeader
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S, PING_TIMEOUT_S
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import connect
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
 
 LOOK_S, SILENT_LOOKS = 0.25, 8  # They are counted, not timed: while the whole node is paused there are none.
-REJOINED_BY_S = 3.0  # A node that can reach a peer's leader has done so by then.
 
 
 class CutOffWatch:
-    """A node is cut off if a peer has a leader, or if it reaches neither most nodes nor most controllers."""
+    """A node is cut off if a peer has a leader, or if it reaches neither most nodes nor most controllers.
+
+    On several hosts it is so too after `LEADER_TIMEOUT_S`, since a leader may be on a split's smaller side.
+    """
 
     def __init__(self, key: bytes, own_host: str, reaches_most_controllers: Callable[[], bool]) -> None:
         self._key, self._own_host, self._reaches_most_controllers = key, own_host, reaches_most_controllers
@@ -44,7 +46,7 @@ class CutOffWatch:
     async def wait(self, has_work: Callable[[], bool]) -> None:
         """Returns once it is cut off and its lease has run out. The leader starts no successor sooner."""
         async for _ in every(LOOK_S):
-            if self._has_lost_leader() and self.heard.peers and has_work() and await self._is_cut_off():
+            if self._has_lost_leader() and has_work() and await self._is_cut_off():
                 return
 
     def _has_lost_leader(self) -> bool:
@@ -68,7 +70,10 @@ class CutOffWatch:
                 is_outnumbered = 2 * silent > len(last_heard) and not self._reaches_most_controllers()
                 is_left_out = max(answers.values(), default=0) >= REJOINED_BY_S and look > SILENT_LOOKS
                 is_late = linux.boot_s() > self._answered_at + self.heard.ward_lease_s
-                if is_late and (is_outnumbered or is_left_out):
+                is_overdue = (
+                    self.heard.has_other_hosts and linux.boot_s() > self._answered_at + LEADER_TIMEOUT_S
+                )
+                if is_overdue or (is_late and (is_outnumbered or is_left_out)):
                     return True
                 answers.clear()
                 await asyncio.sleep(LOOK_S)

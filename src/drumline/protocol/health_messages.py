@@ -12,6 +12,8 @@ from drumline.rpc.frames import Request
 LINK_TEST_S = 0.5
 KERNEL_TICK_S = 0.01  # At most. A shorter time may be measured as none.
 
+REJOINED_BY_S = 3.0  # A node that can reach a peer's leader has done so by then.
+
 
 class StillAlive(Request[bool], id=650):
     """From a node that is too busy to send its heartbeat on time, on a connection of its own.

@@ -34,6 +34,7 @@ def test_two_gangs_keep_their_rows_and_bits_and_leave_the_stores_empty(make_host
 def test_resets_of_whole_hosts_spend_no_restart_but_a_nodes_death_does(make_hosts):
     source = """
         import time, drumline as dl
+        from drumline.training import failures
 
         def fit(gang):
             gang.barrier()
@@ -42,7 +43,8 @@ def test_resets_of_whole_hosts_spend_no_restart_but_a_nodes_death_does(make_host
                 gang.barrier()
                 time.sleep(0.05)
 
-        dl.train(fit, workers=3, max_restarts=0)
+        failures.DEFAULT_RESTARTS = 0
+        dl.train(fit, workers=3)
     """
     program = (hosts := make_hosts(nodes=3, slots=1)).start(source)
     for generation, machine in enumerate(["n0", CLIENT, "n1", "n2"]):

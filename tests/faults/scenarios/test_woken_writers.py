@@ -12,9 +12,10 @@ import psutil
 import pytest
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from tests.support.machines import EACH_NODE_A_MACHINE, SPINS_ON_A_SIGNAL
 from tests.support.processes import WARDEN, hold_lifelines, is_running, stop_all
-from tests.support.waiting import wait_for
+from tests.support.waiting import PATIENCE_S, wait_for
 
 # The first process to come to `save` stays there. Any other tells whether that one is still alive.
 PROGRAM = """
@@ -226,15 +227,15 @@ def test_a_program_behind_a_firewall_that_rejects_the_leader_has_ended_before_it
     assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks as if the leader's side had no power")
 def test_a_program_on_the_larger_side_of_a_split_has_ended_before_its_successor_runs(make_hosts):
     _, node = start(cluster := make_hosts(), "program")
     others = [each for each in cluster.machines if each not in ("c0", node)]
     holder = next(each for each in others if any((cluster.disk(each) / "vault").glob("*.bundle")))
     for sender, receiver in itertools.product({node, *others} - {holder}, ["c0", holder]):
         cluster.cut(sender, receiver)
-    seen = cluster.work / "seen"
-    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
+    seen, patience_s = cluster.work / "seen", LEADER_TIMEOUT_S + PATIENCE_S
+    fate = wait_for(lambda: seen.exists() and seen.read_text(), "its successor", patience_s)
+    assert fate in ("gone", "zombie")
 
 
 def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make_hosts):
@@ -568,17 +569,11 @@ seccomp._load = refuse
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the warden's next search would find it")
-def test_without_seccomp_a_child_that_has_just_left_its_group_has_ended_too(make_cluster):
-    cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH + NO_FILTERS)
-    job, child, node = start_late_child(cluster)
-    try:
-        (cluster.work / "go").touch()
-        wait_for(lambda: os.getsid(child.pid) == child.pid, "the child to leave")
-        cluster.pause(node)
-        job.wait()
-        assert not is_running(child.pid)
-    finally:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            child.kill()
-        cluster.resume(node)
+def test_without_seccomp_nothing_runs_on_several_hosts(make_cluster):
+    cluster = with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_FILTERS)
+    cluster.start_cli("submit", cluster.write(LATE_CHILD), "--", cluster.work)
+    cluster.wait_for_status(lambda status: status["jobs"] and status["jobs"][0]["attempt"] > 3)
+    assert not (cluster.work / "first").exists()
+    words = f"--controllers={cluster.address}", "--host=192.0.2.1", f"--dir={cluster.work / 'new'}"
+    joining = cluster.start_cli("node", *words, env={"DRUMLINE_TOKEN": cluster.token})
+    wait_for(lambda: "cannot join others (this kernel has no seccomp)" in joining.stderr, "its refusal")
