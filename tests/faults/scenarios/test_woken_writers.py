@@ -228,7 +228,9 @@ def test_a_program_behind_a_firewall_that_rejects_the_leader_has_ended_before_it
 
 
 def test_a_program_on_the_larger_side_of_a_split_has_ended_before_its_successor_runs(make_hosts):
-    _, node = start(cluster := make_hosts(), "program")
+    cluster = make_hosts(up=False)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
+    _, node = start(cluster.up(), "program")
     others = [each for each in cluster.machines if each not in ("c0", node)]
     holder = next(each for each in others if any((cluster.disk(each) / "vault").glob("*.bundle")))
     for sender, receiver in itertools.product({node, *others} - {holder}, ["c0", holder]):
