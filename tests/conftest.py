@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import fcntl
+import gc
 import os
 import pickle
 import resource
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from drumline.garbage import making_lasting_objects
 from tests.support import apart, fake_s3, network
 from tests.support.cluster import Cluster
 from tests.support.early_failures import EarlyFailures
@@ -27,6 +29,16 @@ def pytest_addoption(parser):
     parser.addoption("--save-durations", action="store_true", help="record which test files are slowest")
     parser.addoption("--jobs", type=int, help="run each file in a process of its own, so many at a time")
     parser.addoption("--part", help=argparse.SUPPRESS)  # Given to each of those processes.
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    with making_lasting_objects():
+        return (yield)
+
+
+def pytest_unconfigure():
+    gc.freeze()  # Or each of 500 processes would search its libraries for garbage several times as it ends.
 
 
 def pytest_itemcollected(item):

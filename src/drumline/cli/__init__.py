@@ -1,5 +1,6 @@
 """The `drumline` command."""
 
+import gc
 import sys
 
 import typer
@@ -92,3 +93,5 @@ def main() -> None:
     except (Error, OSError) as error:
         print_error(error)
         sys.exit(1)
+    finally:
+        gc.freeze()  # Python would search for garbage as it ends, for a quarter of a short command.
