@@ -29,3 +29,47 @@ All cores were busy throughout, a quarter of them in the kernel, so more workers
 - Each `drumline status` that a waiting test polls starts Python anew, for 0.35 s.
 - Each fresh node imports NumPy and Polars, for 0.7 s, and PyTorch for 3 s more if the test needs it.
 - A test that connects from pytest's own process copies the variables of all test modules with its calls. One such test of many tasks takes 159 s, against 60 s with 0.5.0.
+
+## Again, after 0.7.0
+
+The suite had grown to 11,600 cases, and `.ci/run` took 28 to 38 minutes. The target is 16. The figures below are seconds of CPU,
+of all processes, on a host with a load of 5 to 57.
+
+### What each change gained alone
+
+| Change | Before | After |
+|---|---|---|
+| The tests of replay went with it | 45,900 recorded seconds in all | 35,700 |
+| `test_commits.py` stops at each step against a client in memory. One whole commit goes over HTTP, and must leave the same keys | 1,261 recorded seconds | 62, in one run |
+| Each file has a process of its own: 64 tests from four files that connect from pytest, with one collection of the suite | 204 and 175 | 97, in one run. Without that collection, 65 |
+| The same, for collection: one process collects all, and each of the others its own file | 47 in each of 24 workers | 414 in all |
+| A file of over 300 s runs in parts | The longest took 955 s | No CPU is saved. Parts should take about 300 s at most |
+| No search for garbage while pytest collects or ends: four files, with no test run | 5.4 to 5.7 | 3.7 to 3.8 |
+| No search for garbage as a command ends, which users gain too: `drumline status` with no cluster, nine alternated runs | 0.32 to 0.60, median 0.42 | 0.26 to 0.35, median 0.31 |
+
+The largest of these was not in the imports, where a review had looked. It ran a few files by themselves, and so could not see it.
+A test that connects from pytest's own process is the cluster's program. In a pytest-xdist worker, that program had imported all 500 test modules,
+PyTorch and Lightning. So each call looked through all their variables, and workers loaded what it had loaded. Such files were 14,600 of the 35,700 recorded seconds.
+
+pytest-xdist has every worker collect everything, so `tests/support/apart.py` starts the processes and passes their reports on. A scheduler for
+pytest-xdist that only divided the slow files came first (995b29b2), and was replaced by it. Hiding other files' modules from a worker was not built:
+it would lean on the product's private records, and PyTorch would stay loaded. The fault tests' logs and clean runs, of 11 s each, would now be made for each file, so the first process that needs one makes it for all.
+
+### What was left alone
+
+A fifth of the tests of 13 mixed files took 656 s. The interpreter had 69% of that, and the kernel 20%.
+
+| Idea | Figure | Why not |
+|---|---|---|
+| Fork daemons and programs from a process that has its imports | Warm parents were 20% of that sample, and commands 12% | A fork cannot take another hash seed, allocator, preloaded library or thread count, which nodes set for their children. The tests would no longer start what users start |
+| Lazy imports | A command takes 0.21 s, a node 0.20 and a warm parent 0.75. Apart from NumPy and Polars, no module takes over 30 ms itself | Nothing large is left to put off |
+| Poll the status without a command | 7% of that sample | Waiting tests would react sooner, which changes the timing of faults |
+| Share more clusters | A cluster's imports take 3.7 s | Nearly all tests that killed only their program were those of replay. Almost all of the rest break a machine |
+| An interpreter that was built with `--enable-optimizations`, as Debian's is and pyenv's is not | 78 against 86, and 90 against 97 | The whole suite has not been run on it. `PYTHON=/usr/bin/python3` chooses it for a new `.venv` |
+| More workers | | The cores were already busy, and fault tests fail under more load |
+| Run the version checks elsewhere | `check-versions newest` takes 415 s, in under six minutes | They end long before the tests |
+
+### The newcomer's command
+
+`scripts/test-core` took 204 s, with 40 to install, as a user without rights on four cores of a busy host. It leaves out the simulator's planted defects, which take
+longer than its 1,000 seeds, and the tests of the controllers' records, most of which need etcd.
