@@ -7,16 +7,18 @@ import html
 import re
 import socket
 import threading
+import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 CUT_SHORT = 200, ""  # A refusal that looks like success, but has no body.
 MODIFIED = "Fri, 01 Jan 2027 00:00:00 GMT"  # Of every object, as if all were written within one second.
+_OF_UPLOADS = {"PUT": "FILL", "POST": "COMPLETE", "DELETE": "ABORT"}  # They begin with "BEGIN".
 
 
 class Request(NamedTuple):
-    action: str  # The HTTP method, "LIST" or "AssumeRole".
+    action: str  # The HTTP method, "LIST", "AssumeRole" or one of `_OF_UPLOADS`.
     key: str  # Or the listed prefix, or the role.
     signer: str | None  # The access key.
     fields: dict[str, str]
@@ -28,6 +30,7 @@ class FakeS3:
     def __init__(self, port):
         self.url = f"http://127.0.0.1:{port}"
         self.objects, self.requests, self.granted = {}, [], []
+        self.uploads = {}  # The open ones' bytes, by their ids.
         self.refuse = lambda request: None
         self.lock, self.is_conditional = threading.Lock(), True
 
@@ -62,8 +65,12 @@ class _Handler(BaseHTTPRequestHandler):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if url.query == "delete":
             return self.delete_many()
-        fields = dict(parse_qsl(self.body.decode() if self.command == "POST" else url.query))
+        is_sts = self.command == "POST" and not url.query
+        fields = dict(parse_qsl(self.body.decode() if is_sts else url.query))
         action = fields.get("Action") or ("LIST" if "list-type" in fields else self.command)
+        action = (
+            _OF_UPLOADS[action] if "uploadId" in fields else "BEGIN" if url.query == "uploads" else action
+        )
         key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
         signer = re.search(r"Credential=([^/]+)", self.headers.get("Authorization", ""))
         self.s3.requests.append(request := Request(action, key, signer and signer[1], fields))
@@ -71,7 +78,7 @@ class _Handler(BaseHTTPRequestHandler):
             return self.reply(200)
         if refusal:
             error = _xml(Error=_xml(Code=refusal[1], Message="Refused by the test"))
-            return self.reply(refusal[0], _xml(ErrorResponse=error) if self.command == "POST" else error)
+            return self.reply(refusal[0], _xml(ErrorResponse=error) if is_sts else error)
         getattr(self, f"on_{action.lower()}")(request)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer
@@ -116,6 +123,34 @@ class _Handler(BaseHTTPRequestHandler):
                 return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
             self.s3.objects[request.key] = data
         self.reply(200, _xml(CopyObjectResult=_xml(ETag=_etag(data))) if source else "")
+
+    def on_begin(self, request):
+        self.s3.uploads[upload := uuid.uuid4().hex] = b""
+        self.reply(200, _xml(InitiateMultipartUploadResult=_xml(UploadId=upload)))
+
+    def on_fill(self, request):
+        if (data := self.s3.objects.get(_key(self.headers["x-amz-copy-source"]))) is None:
+            return self.reply(404, _xml(Error=_xml(Code="NoSuchKey")))
+        with self.s3.lock:
+            if self.take_upload(request) is not None:
+                self.s3.uploads[request.fields["uploadId"]] = data
+                self.reply(200, _xml(CopyPartResult=_xml(ETag=_etag(data))))
+
+    def on_complete(self, request):
+        with self.s3.lock:
+            if (data := self.take_upload(request)) is not None:
+                self.s3.objects[request.key] = data
+                self.reply(200, _xml(CompleteMultipartUploadResult=_xml(ETag=_etag(data))))
+
+    def on_abort(self, request):
+        with self.s3.lock:
+            if self.take_upload(request) is not None:
+                self.reply(204)
+
+    def take_upload(self, request):
+        if (data := self.s3.uploads.pop(request.fields["uploadId"], None)) is None:
+            self.reply(404, _xml(Error=_xml(Code="NoSuchUpload")))
+        return data
 
     def on_delete(self, request):
         self.s3.objects.pop(request.key, None)

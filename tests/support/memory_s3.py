@@ -7,6 +7,7 @@ import hashlib
 import io
 import re
 import threading
+import uuid
 from datetime import UTC, datetime
 
 from botocore.exceptions import ClientError
@@ -20,7 +21,7 @@ class MemoryS3:
     """Gets all of this process's requests until `monkeypatch` is undone. All buckets share `objects`."""
 
     def __init__(self, monkeypatch):
-        self.objects, self._lock = {}, threading.Lock()
+        self.objects, self.uploads, self._lock = {}, {}, threading.Lock()
         monkeypatch.setattr(s3_client, "_botocore_client", lambda endpoint, keys: self)
 
     def options(self):
@@ -57,7 +58,7 @@ class MemoryS3:
             "ResponseMetadata": {"HTTPHeaders": {}},
         }
 
-    def put_object(self, Bucket, Key, Body, IfNoneMatch=None):
+    def put_object(self, Bucket, Key, Body, IfNoneMatch=None, ContentMD5=None):
         with self._lock:
             if IfNoneMatch and Key in self.objects:
                 raise _error("PutObject", 412, "PreconditionFailed")
@@ -65,6 +66,30 @@ class MemoryS3:
 
     def copy_object(self, Bucket, Key, CopySource):
         self.put_object(Bucket, Key, self._existing(CopySource["Key"], "CopyObject"))
+
+    def create_multipart_upload(self, Bucket, Key):
+        self.uploads[upload := uuid.uuid4().hex] = b""
+        return {"UploadId": upload}
+
+    def upload_part_copy(self, Bucket, Key, UploadId, PartNumber, CopySource):
+        data = self._existing(CopySource["Key"], "UploadPartCopy")
+        with self._lock:
+            self._take_upload(UploadId)
+            self.uploads[UploadId] = data
+        return {"CopyPartResult": _facts(data)}
+
+    def complete_multipart_upload(self, Bucket, Key, UploadId, MultipartUpload):
+        with self._lock:
+            self.objects[Key] = self._take_upload(UploadId)
+
+    def abort_multipart_upload(self, Bucket, Key, UploadId):
+        with self._lock:
+            self._take_upload(UploadId)
+
+    def _take_upload(self, upload):
+        if upload not in self.uploads:
+            raise _error("Upload", 404, "NoSuchUpload")
+        return self.uploads.pop(upload)
 
     def delete_object(self, Bucket, Key):
         self.objects.pop(Key, None)

@@ -2,6 +2,7 @@
 
 from drumline.data import readers
 from drumline.data.dataset import Dataset, GroupBy, concat
+from drumline.data.drops import drop_partitions
 from drumline.data.encoders import Scaler, Vocabulary
 from drumline.data.lake.readers import read_delta, read_iceberg
 from drumline.data.readers import from_arrow, from_pandas, from_polars, range
@@ -17,6 +18,7 @@ __all__ = [
     "Scaler",
     "Vocabulary",
     "concat",
+    "drop_partitions",
     "from_arrow",
     "from_pandas",
     "from_polars",

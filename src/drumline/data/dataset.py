@@ -9,6 +9,7 @@ from functools import partial
 from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, get_args
 
+import numpy as np
 import polars as pl
 from polars._typing import (
     ColumnNameOrSelector,
@@ -443,15 +444,32 @@ class Dataset:
         folder: str | os.PathLike[str],
         *,
         partition_by: str | Sequence[str] | None = None,
+        partitions: Partitions | None = None,
         overwrite: bool = False,
         storage_options: Mapping[str, Any] | None = None,
     ) -> None:
-        """Writes each row once. Refuses a folder that has files, unless `overwrite`.
+        """Writes each row once. Refuses a folder that has files, unless `overwrite` or `partitions` is given.
 
         With `partition_by`, the files go in folders named `key=value`. Their footers keep the keys' types.
+        `partitions={"day": [1, 2]}` adds or replaces just those, in one commit, and refuses any other row.
         """
+        if not isinstance(overwrite, bool | np.bool_):
+            raise PlanError(
+                f"write_parquet: overwrite must be True or False, not {overwrite!r}. "
+                "To replace only some partitions, name them with partitions={key: [...]}."
+            )
         keys = (partition_by,) if isinstance(partition_by, str) else tuple(dict.fromkeys(partition_by or ()))
-        engine.write_parquet(self.plan, os.fspath(folder), overwrite, storage_options or {}, keys)
+        named = None
+        if partitions is not None:
+            named = NamedPartitions.listed("write_parquet", partitions, self.plan.schema)
+            keys, overwrite = keys or tuple(named.names), True
+            if others := named.names.keys() - keys:
+                raise PlanError(
+                    f"write_parquet: partitions names {min(others)!r}, and partition_by does not."
+                )
+        engine.write_parquet(
+            self.plan, os.fspath(folder), bool(overwrite), storage_options or {}, keys, named
+        )
 
     def explain(self) -> str:
         """The stages that would run, after optimisation."""

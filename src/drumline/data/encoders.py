@@ -28,9 +28,7 @@ MOST_IN_EXECUTOR = 1_000_000
 _COUNT = "__drumline_count"
 # The widest range, as a share of the values' size, that is put down to rounding. See journal/warm-starts.md.
 _NOISE: dict[pl.DataType, float] = {pl.Float64(): 2.0**-42, pl.Float32(): 2.0**-21}
-# What rounding leaves of a difference is small, and has few binary digits. Measurements have all.
-_LARGEST_REMAINDER = 2.0**-10
-_REMAINDERS_DIGITS: dict[pl.DataType, int] = {pl.Float64(): 20, pl.Float32(): 7}
+_LARGEST_REMAINDER = 2.0**-10  # Values that are all smaller may be what rounding has left of a difference.
 
 
 class _Encoder:
@@ -87,7 +85,7 @@ class Scaler(_Encoder):
         """Reads `data` once. Nulls, NaNs and infinities do not count.
 
         A column that is constant, or differs only by the rounding of its floats, gets a `std` of 1.
-        One that may be zero but for rounding is refused. A second pass looks for that in tiny values.
+        One whose floats are all tiny is refused, since it may be zero but for rounding.
         """
         schema = _chosen("Scaler.fit", data, columns)
         figures = {}
@@ -97,7 +95,6 @@ class Scaler(_Encoder):
             for figure in ("mean", "std", "min", "max"):
                 figures[f"{figure} {name}"] = getattr(finite, figure)()
         found, fitted = data.select(**figures).collect().row(0, named=True), {}
-        tiny = {}
         for name, dtype in schema.items():
             low, high = found[f"min {name}"], found[f"max {name}"]
             if low is None:
@@ -105,15 +102,13 @@ class Scaler(_Encoder):
             mean, std = found[f"mean {name}"], found[f"std {name}"]
             if not std or high - low <= _NOISE.get(dtype, 0) * max(abs(low), abs(high)):
                 mean, std = low, 1.0
-            elif dtype in _REMAINDERS_DIGITS and max(-low, high) < _LARGEST_REMAINDER:
-                tiny[name] = _REMAINDERS_DIGITS[dtype]
+            elif dtype.is_float() and max(-low, high) < _LARGEST_REMAINDER:
+                _refuse_remainders(name)
             if not math.isfinite(std):
                 raise PlanError(
                     f"Scaler.fit: the values of {name!r} are too large to square. Divide them first."
                 )
             fitted[name] = {"mean": mean, "std": std}
-        if tiny and Version(version_of_new_queries()).doubts_rounding_noise:
-            _refuse_remainders(data, tiny)
         return cls(fitted)
 
     @property
@@ -143,19 +138,13 @@ class Scaler(_Encoder):
         return rows.with_columns(changed)
 
 
-def _refuse_remainders(data: Dataset, digits: Mapping[str, int]) -> None:
-    def share_of_short(name: str) -> pl.Expr:
-        size = pl.col(name).cast(pl.Float64).abs()
-        is_short = size.reinterpret(dtype=pl.UInt64) % 2 ** (53 - digits[name]) == 0
-        return pl.when(size.is_finite() & (size > 0)).then(is_short).mean().alias(name)
-
-    for share in data.select(map(share_of_short, digits)).collect():
-        if share.item() > 0.5:
-            raise PlanError(
-                f"Scaler.fit: {share.name!r} may be zero but for rounding, and scaling would blow that up. "
-                f"If so, round it first, as with pl.col({share.name!r}).round(2). If its values are real, "
-                "multiply them so that the largest is about 1."
-            )
+def _refuse_remainders(name: str) -> None:
+    if Version(version_of_new_queries()).doubts_rounding_noise:
+        raise PlanError(
+            f"Scaler.fit: {name!r} may be zero but for rounding, and scaling would blow that up. "
+            f"If so, round it first, as with pl.col({name!r}).round(2). If its values are real, "
+            "multiply them so that the largest is about 1."
+        )
 
 
 class Vocabulary(_Encoder):

@@ -7,11 +7,14 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
+import polars as pl
+
 from drumline.data.io.destination import Destination, Entry
-from drumline.data.io.enclosing import Enclosing, table_with_log
-from drumline.data.io.hive import same_partitions
+from drumline.data.io.enclosing import Enclosing, table_with_log, upwards
+from drumline.data.io.hive import partition_of, same_partitions
 from drumline.data.io.leftovers import is_leftover, is_partition
-from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, receipt_at
+from drumline.data.io.named_partitions import NamedPartitions
+from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
 from drumline.data.io.slips import slip_at
@@ -29,13 +32,20 @@ from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 
 RIVAL_WAIT_S = 5.0  # For a writer that is about to commit. A dead one is stopped after that.
+_LARGEST_EMPTY_FILE_BYTES = 8 << 20
 
 
 class Folder:
     """`before` is what it held when the call began, which was before the call listed its input."""
 
-    def __init__(self, name: str, options: Mapping[str, Any], partition_by: tuple[str, ...] = ()) -> None:
-        self.name, self.partition_by = name, partition_by
+    def __init__(
+        self,
+        name: str,
+        options: Mapping[str, Any],
+        partition_by: tuple[str, ...] = (),
+        named: NamedPartitions | None = None,
+    ) -> None:
+        self.name, self.partition_by, self.named = name, partition_by, named
         if name.startswith(SCHEME):
             self.destination, self.url = Destination(S3Client(options)), name.rstrip("/")
         elif "://" in name or not name:
@@ -53,8 +63,9 @@ class Folder:
             if self.destination.is_file(self.path):
                 raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
         self._real = functools.cache(os.path.realpath)
+        self._is_named = functools.cache(lambda below: not named or bool(named.among([below])))
         self.before: list[Entry] = []
-        self._slips: list[Entry] = []
+        self.slips: list[Entry] = []
         self.receipts: list[Receipt] = []  # Oldest first, with those of its table and its partitions.
         self.others: list[Staging] = []  # The other writes to this very folder, when the call began.
         self.settled: list[Staging] = []  # The commits that the call has finished or stopped.
@@ -82,12 +93,12 @@ class Folder:
         entries = self._with_receipts() if markers else entries
         early = markers_where(functools.partial(is_uncommitted, self.destination), (e.path for e in entries))
         self.before = [entry for entry in entries if not _is_record(entry) and entry.path not in early]
-        self._slips = [entry for entry in entries if slip_at(entry.path)]
+        self.slips = [entry for entry in entries if slip_at(entry.path)]
         found = (receipt_at(entry.path) for entry in [*entries, *self._above()])
         self.receipts = sorted({each.write: each for each in found if each}.values())
 
-    def has_rows(self) -> bool:
-        return bool(_parquet_files(self.before))
+    def has_receipt(self) -> bool:
+        return any(each.folder == self.path for each in self.receipts)
 
     def whole_writes(self) -> set[str]:
         """The tags of those whose files are as they left them. Of a whole table, only some can be seen."""
@@ -106,12 +117,27 @@ class Folder:
         return [entry.path for entry in self.before]
 
     def replaces(self, path: str) -> bool:
-        """Whether `overwrite=True` deletes a reader's file, by whichever link that came to the folder."""
+        """Whether the write deletes a reader's file, by whichever link that came to the folder."""
         if not path.endswith(".parquet") or path.startswith(SCHEME) != bool(self.destination.s3):
             return False
-        if self.destination.s3:
-            return path.startswith(f"{self.url}/")
-        return f"{self._real(os.path.dirname(path))}/".startswith(f"{self._real(self.path)}/")
+        folder = os.path.dirname(path) if self.destination.s3 else self._real(os.path.dirname(path))
+        return is_within(folder, self.real_url) and self._is_named(folder[len(self.real_url) + 1 :])
+
+    def within_named(self, folders: Iterable[str]) -> set[str]:
+        """Those of these folders whose rows the write replaces."""
+        below = {folder[len(self.path) + 1 :]: folder for folder in folders}
+        return {below[each] for each in (self.named.among(below) if self.named else below)}
+
+    def empty_partitions(self) -> set[str]:
+        """Those whose folders are there, with no file that is read."""
+        folders = {slip.folder for entry in self.slips if (slip := slip_at(entry.path))}
+        if not self.destination.s3:
+            folders = {folder for folder, _, _ in os.walk(self.path)}
+        full = {each for path in self.files_that_are_read() for each in upwards(os.path.dirname(path))}
+        return {each for each in folders - full if is_partition(os.path.basename(each))}
+
+    def files_that_are_read(self) -> list[str]:
+        return [entry.path for entry in self.before if self._is_read(entry)]
 
     def stagings(self) -> list[Staging]:
         """Of the writes to this folder, and to those below and above it."""
@@ -138,13 +164,13 @@ class Folder:
     def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[Entry]:
         """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
         self._refuse_table_formats(self.before)
+        if self.named:
+            return self._replaced_in_named()
         old = _parquet_files(self.before)
         if not overwrite and (
             len(old) < len(self.before) or any(tag_in(e.path) not in own_tags for e in old)
         ):
-            raise PlanError(
-                f"write_parquet: {self.name} already has files. Pass overwrite=True to replace them."
-            )
+            raise PlanError(f"write_parquet: {self.name} already has files. {self._how_to_replace(old)}")
         self._refuse_rows_that_stay(self.before)
         for other in () if old else sorted(self._spellings(self.path) - {self.path}):
             if _parquet_files(self.destination.entries(other, recursive=True)):
@@ -152,7 +178,44 @@ class Folder:
                     f"write_parquet: {self.name} is the same partition as {other}, whose rows would be read "
                     "with the new ones. Nothing was written. Write to that folder."
                 )
-        return [*old, *self._slips]
+        return old
+
+    def _how_to_replace(self, old: list[Entry]) -> str:
+        keys = self.partition_by or next(filter(None, map(self._keys_of, old)), ())
+        if not keys:
+            return "Pass overwrite=True to replace them."
+        return (
+            f"To add or replace some partitions and keep the others, name them with "
+            f"partitions={{{keys[0]!r}: [...]}}. With overwrite=True alone, all old partitions are deleted."
+        )
+
+    def _keys_of(self, entry: Entry) -> tuple[str, ...]:
+        return tuple(partition_of(os.path.dirname(entry.path[len(self.path) + 1 :])))
+
+    def _replaced_in_named(self) -> list[Entry]:
+        named = self.within_named(os.path.dirname(entry.path) for entry in self.before)
+        inside = [entry for entry in self.before if os.path.dirname(entry.path) in named]
+        self._refuse_rows_that_stay([*inside, *filter(self.destination.is_link_to_folder, self.before)])
+        old, keys = _parquet_files(inside), self.partition_by
+        others = (e for e in _parquet_files(self.before) if os.path.dirname(e.path) not in named)
+        for entry in filter(self._is_read, others if keys else ()):
+            if self._keys_of(entry) == keys:
+                continue
+            if not self._has_no_rows(entry):
+                raise PlanError(
+                    f"write_parquet: {entry.path} is not in a partition by {list(keys)}, so its rows may be "
+                    "among those to replace. Nothing was written. Pass the table's own keys as partition_by."
+                )
+            old.append(entry)
+        return old
+
+    def _has_no_rows(self, entry: Entry) -> bool:
+        """A write of none leaves a file with the columns, outside any partition."""
+        is_small = written_by(entry.path) and entry.size < _LARGEST_EMPTY_FILE_BYTES
+        data = self.destination.read(entry.path) if is_small else None
+        with contextlib.suppress(pl.exceptions.PolarsError):
+            return bool(data and pl.read_parquet(data).is_empty())
+        return False
 
     def _spellings(self, folder: str) -> set[str]:
         """The folders that have this one's keys and values."""

@@ -7,14 +7,17 @@ import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
 from drumline.data.io.s3_client import MOST_DELETIONS, REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError, ExistsError
+from drumline.data.io.single_copies import check_copies, copy_once
+from drumline.data.io.written_names import is_part
 from drumline.durable import make_folder, sync
-from drumline.unwatched import unwatched
+from drumline.unwatched import names_in, unwatched
 
 
 class NotStoredError(BadKeysError):
@@ -59,6 +62,13 @@ class Destination:
             for item in self.s3.list(folder, recursive)
             if isinstance(item, str) or not item.path.endswith("/")
         ]
+
+    def paths_starting(self, parent: str, start: str) -> list[str]:
+        """Of the files in a folder above the table whose names begin so."""
+        if self.s3:
+            found = self.s3.list(parent, False, start)
+            return [each.path.removeprefix(SCHEME) for each in found if not isinstance(each, str)]
+        return [f"{parent}/{name}" for name in names_in(parent) if name.startswith(start)]
 
     def folders_in(self, parent: str) -> list[str]:
         """Their names. It is for a folder above the table, so it counts as no function's listing."""
@@ -129,7 +139,7 @@ class Destination:
         """
         with self._unless_missing(source):
             if self.s3:
-                return self.s3.copy(source, target)
+                return (partial(copy_once, self.s3) if is_part(target) else self.s3.copy)(source, target)
             os.replace(source, target)
 
     def delete(self, path: str) -> None:
@@ -150,11 +160,12 @@ class Destination:
             return
         with contextlib.suppress(ExistsError):
             for _ in range(4):
-                self.s3.write(scratch, b"", if_new=True)
+                self.s3.write(scratch, b"?", if_new=True)
             raise OSError(
                 "the store ignores `If-None-Match: *`, without which two writers could mix their rows. "
                 "Nothing was written. Use a store or gateway that honours it"
             )
+        check_copies(self.s3, scratch)
         self.s3.delete(scratch)  # A user who may not would leave markers in the table.
 
     def make_folder(self, path: str) -> None:

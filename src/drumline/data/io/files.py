@@ -24,6 +24,7 @@ from drumline.data.io.hive import (
     partition_values,
 )
 from drumline.data.io.listing import Listing, Portion, cut
+from drumline.data.io.named_partitions import last_partitions
 from drumline.data.io.open_writers import OpenWriters
 from drumline.data.io.ranges import WHOLE_BYTES
 from drumline.data.io.s3_client import REQUESTS_AT_ONCE
@@ -76,11 +77,14 @@ class FileSource:
         self.sampled_files: list[File] = []
         self.short_years: set[str] = set()  # The guessed texts that release 0.4.0 misread as dates.
         self._reads_folders = options.hive_partitioning is not False
-        sampled, found = self._find_columns(files, declared, hive, options)
+        # Whoever wrote a partition, its folder says what its rows have for a key that other files hold.
+        own = {name for each in folders if self.is_columnar for name in last_partitions(each)}
+        named = {*hive, *(key for name in own for key in partition_of(name))}
+        sampled, found = self._find_columns(files, declared, hive, named, options)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
-        self._folder_keys = hive.keys() & self._stored.keys()
+        self._folder_keys = named & self._stored.keys()
         asked = {
             key: each
             for key, each in pl.Schema(options.hive_schema or {}).items()
@@ -132,6 +136,7 @@ class FileSource:
         files: list[File],
         declared: dict[str, Any] | None,
         hive: Mapping[str, Any],
+        named: Collection[str],
         options: SchemaOptions,
     ) -> tuple[dict[str, Any], dict[str, Any]]:
         """The files' columns, by the samples and after any search for the types that those lack.
@@ -167,7 +172,7 @@ class FileSource:
             each for own in samples.values() for each in own.items() if isinstance(each[1], frozenset)
         )
         self.short_years = {name for name, kinds in evidence if SHORT_YEARS in kinds}
-        merged = self.format.rules.merge(_with_folder_keys(samples, hive))
+        merged = self.format.rules.merge(_with_folder_keys(samples, named))
         searched = {}
         for name in merged if self.is_columnar else ():
             by_path = {path: own[name] for path, own in samples.items() if name in own}
@@ -265,6 +270,17 @@ class FileSource:
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         return cut(self._listing.pinned_files(pinned), target_bytes) or [Split(0, [])]
+
+    def refuse_losses(self, pinned: bytes, predicate: pl.Expr | None) -> None:
+        """Raises if a scan with this filter would have read a partition that is gone."""
+        for loss in self._listing.losses_at(pinned) if self.is_columnar else ():
+            own = partition_of("/".join(last_partitions(loss.folder)))
+            keys = {key: self.schema[key] for key in own if key in self.schema and self._reads_folders}
+            with suppress(InputError, pl.exceptions.PolarsError):
+                values = pl.DataFrame(partition_values(loss.folder, keys, PLAIN_SCAN))
+                if (tests := tests_of_keys(predicate, keys)) and values.filter(tests).is_empty():
+                    continue
+            raise InputError(loss.complaint)
 
     def scanned_for(self, predicate: pl.Expr | None) -> Self:
         other = copy.copy(self)

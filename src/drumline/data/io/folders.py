@@ -5,7 +5,7 @@ import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from fnmatch import translate
+from fnmatch import fnmatchcase, translate
 from posixpath import basename, splitext
 from typing import Literal
 
@@ -41,12 +41,14 @@ class FolderSearch:
         self.markers: list[str] = []  # Of unfinished writes, likewise.
         self.stagings: list[str] = []  # Likewise.
         self._searched: set[str] = set()  # The folders whose own files were asked for.
+        self._asked: list[tuple[str, list[str]]] = []  # The folders and patterns of `find`.
         self._enclosing = Enclosing(storage.client if isinstance(storage, S3Storage) else None)
         self._takes_doubtful = self._met_doubtful = False
 
     def find(self, folder: str, pattern: list[str], leftovers: Leftovers) -> list[File]:
         """The files below the folder that match. One that looks like them is not left out on a guess."""
         self._takes_doubtful = self._met_doubtful = False
+        self._asked.append((folder, pattern))
         found = set(self.matching(folder, pattern))
         if leftovers == "skip" or not self._met_doubtful:
             return list(found)
@@ -62,6 +64,22 @@ class FolderSearch:
                 "finished. Pass leftovers='read' to read such files, or leftovers='skip' to leave them out."
             )
         return [*found, *others]
+
+    def has_searched(self, folder: str) -> bool:
+        """Whether it has asked for the rows of this folder, or would have if the folder were there."""
+        return any(
+            is_within(folder, root) and _may_match(folder[len(root) :], rest) for root, rest in self._asked
+        )
+
+    def has_rows_in(self, folder: str) -> bool:
+        """Also where a pattern has left them out."""
+        return bool(self.aside().below(folder))
+
+    def aside(self) -> "FolderSearch":
+        """Another search, which lists only the folders that this one has not."""
+        other = FolderSearch(self._storage)
+        other._listed = self._listed
+        return other
 
     def is_folder(self, path: str) -> bool:
         """Some tools mark an S3 folder with an empty object of the same name."""
@@ -230,6 +248,14 @@ def _refuse_table(table: LoggedTable | None) -> None:
             f"{table.folder} is {table.kind}, as its folder {basename(table.log)} shows. Not all of its "
             f"files hold live rows. {table.advice}."
         )
+
+
+def _may_match(below: str, pattern: list[str]) -> bool:
+    """`below` is the end of a folder's path, from its first slash."""
+    for name, part in zip(below.split("/")[1:], pattern, strict=False):
+        if part == "**" or not fnmatchcase(name, part):
+            return part == "**"
+    return True
 
 
 def _is_empty(contents: Contents) -> bool:

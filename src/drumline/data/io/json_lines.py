@@ -1,7 +1,7 @@
 """Has Polars parse lines of JSON, and finds what it would misread or leave out."""
 
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any
 
@@ -121,8 +121,12 @@ def mentions(lines: bytes, key: str) -> bool:
 
 def may_be_respelled(frame: pl.DataFrame, data: bytes) -> bool:
     """Whether the text has the name of a column with nulls in another letter case, or between spaces."""
-    if not (names := "|".join(pl.escape_regex(each.name) for each in frame if each.has_nulls())):
-        return False
+    with_nulls = [each.name for each in frame if each.has_nulls()]
+    return bool(with_nulls) and _may_spell_otherwise(data, with_nulls)
+
+
+def _may_spell_otherwise(data: bytes, columns: list[str]) -> bool:
+    names = "|".join(map(pl.escape_regex, columns))
     count = pl.Series([data]).cast(pl.String, strict=False).str.count_matches
     return bool(count(rf'(?i)" *(?:{names}) *"').item() != count(rf'"(?:{names})"').item())
 
@@ -135,13 +139,56 @@ def _items_as_text(dtype: Any) -> Any:
     return dtype
 
 
-def spellings_in(lines: list[bytes], schema: Mapping[str, Any]) -> dict[str, str]:
-    shapes = set()
-    for line in lines:
+def spellings_in(head: bytes, names: Collection[str]) -> dict[str, str]:
+    """By column, the key that a file's first lines have for it, if that is in one other letter case."""
+    first = _keys_of(head[: head.find(b"\n") + 1])
+    lacking = [name for name in names if name not in first and len(name) > 1]
+    if not lacking or not _may_spell_otherwise(head, lacking):
+        return {}
+    keys = list({key for line in lines_of(head) for key in _keys_of(line)})
+    pairs = zip(spelled_as(keys, names), keys, strict=True)
+    return {name: key for name, key in sorted(pairs) if key != name and len(name) > 1}
+
+
+def refuse_other_spellings(data: bytes, names: Collection[str], needed: Collection[str]) -> None:
+    """A key that stands in the place of a column's may be that column, or another."""
+    for offset, keys in _first_of_each_shape(data):
+        for key, name in zip(keys, spelled_as(keys, names), strict=True):
+            if key != name and name in needed and len(name) > 1:
+                raise _two_spellings(offset, key, name)
+
+
+def refuse_names(data: bytes, keys: Mapping[str, str]) -> None:
+    """The file began with these keys in place of the columns' own names."""
+    if any(f'"{name}"'.encode() in data or not name.isascii() for name in keys):
+        for offset, found in _first_of_each_shape(data):
+            for name in keys.keys() & found:
+                raise _two_spellings(offset, name, keys[name])
+
+
+def _two_spellings(offset: int, key: str, other: str) -> RecordError:
+    return RecordError(
+        offset,
+        f"the key {key!r} may or may not mean the same as {other!r}. Name both in schema= or "
+        "schema_overrides=, and if they do mean the same, join them with pl.coalesce.",
+    )
+
+
+def _first_of_each_shape(data: bytes) -> Iterator[tuple[int, tuple[str, ...]]]:
+    """The offset and keys of each line that has other keys than those before it."""
+    offset, seen = 0, set[tuple[str, ...]]()
+    for line in lines_of(data):
+        if (keys := _keys_of(line)) not in seen:
+            seen.add(keys)
+            yield offset, keys
+        offset += len(line)
+
+
+def _keys_of(line: bytes) -> tuple[str, ...]:
+    for text in line, with_nan_as(b"null", line) if b"NaN" in line else b"":
         with suppress(msgspec.DecodeError, UnicodeDecodeError):
-            shapes.add(tuple(OBJECT.decode(line)))
-    pairs = (pair for keys in shapes for pair in zip(keys, spelled_as(keys, schema), strict=True))
-    return {key: name for key, name in sorted(pairs) if key != name and len(name) > 1}
+            return tuple(OBJECT.decode(text))
+    return ()
 
 
 def decoded(data: bytes) -> Iterator[tuple[int, Any]]:

@@ -1,6 +1,7 @@
 """What S3 has copied into a table after the write that asked for it was over.
 
-A client that hears nothing repeats its request, and nothing cancels the first.
+A client that hears nothing repeats its request, and nothing cancels the first. That can bring a marker, or
+rows of 0.7.0 and before. Later releases' rows land at most once.
 """
 
 from collections import Counter, defaultdict
@@ -9,7 +10,7 @@ from posixpath import dirname
 from typing import NamedTuple
 
 from drumline.data.io.enclosing import upwards
-from drumline.data.io.receipts import receipt_at
+from drumline.data.io.receipts import NAMED, Receipt, receipt_at
 from drumline.data.io.slips import Slip
 from drumline.data.io.storage import File
 from drumline.data.io.written_names import WriteId, marked_by, writes_among, written_by
@@ -26,6 +27,7 @@ class _Made(NamedTuple):
     number: int
     at_ns: int
     write: WriteId
+    receipt: Receipt
 
 
 def find(
@@ -35,7 +37,7 @@ def find(
     made, in_folder = dict[WriteId | None, _Made](), defaultdict[str, list[_Made]](list)
     for file in receipts:
         if receipt := receipt_at(file.path):
-            made[receipt.write] = _Made(receipt.number, file.modified_ns, receipt.write)
+            made[receipt.write] = _Made(receipt.number, file.modified_ns, receipt.write, receipt)
             in_folder[receipt.folder].append(made[receipt.write])
     counts = Counter((dirname(part.path), written_by(part.path)) for part in parts)
     successors = {(slip.folder, slip.replaced): slip for slip in slips}
@@ -49,7 +51,8 @@ def find(
         return any(
             own.at_ns <= other.at_ns
             if counts[folder, other.write]
-            else own.at_ns < min(other.at_ns, part.modified_ns)
+            else other.receipt.kind != NAMED
+            and own.at_ns < min(other.at_ns, part.modified_ns)
             and (other.write in whole or not may_be_restored)
             for above in upwards(folder)
             for other in in_folder[above]
@@ -59,7 +62,7 @@ def find(
     found = LateCopies({path for path in markers if marked_by(path) in made}, set())
     for part in parts:
         own = made.get(written_by(part.path))
-        if not own or part.modified_ns >= own.at_ns + LATEST_LANDING_NS:
+        if not own or own.receipt.names_partitions or part.modified_ns >= own.at_ns + LATEST_LANDING_NS:
             continue
         place = dirname(part.path), own.write
         if not (slip := successors.get(place)):

@@ -9,13 +9,15 @@ from typing import Any, NamedTuple, get_args
 
 import msgspec
 import polars as pl
+import xxhash
 
 from drumline.data.io.destination import Destination
 from drumline.data.io.folders import WILDCARD, FolderSearch, Leftovers
 from drumline.data.io.included import as_found, as_pinned, may_name_included
 from drumline.data.io.leftovers import is_partition
 from drumline.data.io.local import LocalStorage
-from drumline.data.io.lost_partitions import lost_partitions
+from drumline.data.io.lost_partitions import Loss
+from drumline.data.io.missed import losses_met, unannounced_writes
 from drumline.data.io.parquet_keys import NOTE as KEYS_NOTE
 from drumline.data.io.program_files import check_names
 from drumline.data.io.s3 import S3Storage
@@ -56,6 +58,8 @@ class _NoFilesError(InputError):
 
 
 class Listing:
+    _losses: Mapping[int, Sequence[Loss]] = {}  # By the digest of a pin that has some.
+
     def __init__(
         self,
         paths: Paths,
@@ -93,6 +97,9 @@ class Listing:
     @making_lasting_objects()
     def files(self) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
+        return self._look()[:2]
+
+    def _look(self) -> tuple[list[File], set[str], list[Loss]]:
         last: object = None
         markers: list[str] = []
         for _ in range(_LOOKS):
@@ -109,7 +116,7 @@ class Listing:
             if markers:
                 old = _without_write_of(markers, files)
                 if old and self._finish_write(is_long_under_way, markers[0]):
-                    return old, roots
+                    return old, roots, losses_met(search, old, marked_by(markers[0]))
                 if doubts == last:
                     break
                 self._finish_write(finish_marked, markers[0])
@@ -117,13 +124,11 @@ class Listing:
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 # So may a folder whose marker was listed before its write's receipt.
                 parts = incomplete_writes(file.path for file in files if roots)
-                lost = next(
-                    lost_partitions(search, files, roots.intersection(self.named) if parts else ()), ""
-                )
-                complaint = lost or _on_doubtful(doubtful - set(self.named), files)
-                doubts = (parts or strays or complaint or not files) and (parts, strays, complaint)
-                if not doubts:
-                    return files, roots
+                lost = losses_met(search, files) if roots else []
+                complaint = _on_doubtful(doubtful - set(self.named), files)
+                signs = parts, strays, complaint, lost, unannounced_writes(search)
+                if not (doubts := (any(signs) or not files) and signs):
+                    return files, roots, lost
                 if doubts == last:
                     late = strays | doubtful
                     self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in late})
@@ -131,7 +136,7 @@ class Listing:
                         raise InputError(complaint)
                     if not files:
                         raise InputError(f"{self.named[0]}: no such file.")
-                    return files, roots
+                    return files, roots, lost
             last = doubts
         if markers:
             raise _unfinished(markers[0], "Write the folder again, with overwrite=True")
@@ -191,10 +196,16 @@ class Listing:
     @making_lasting_objects()
     def pin(self) -> bytes:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
-        files = self.files()[0]
+        files, _, lost = self._look()
         pinned = encode_pins(files)
         self._latest = pinned, files
+        if lost or self.losses_at(pinned):
+            self._losses = {**self._losses, xxhash.xxh3_128_intdigest(pinned): lost}
         return pinned
+
+    def losses_at(self, pinned: bytes) -> Sequence[Loss]:
+        """What the tables lacked when these files were listed."""
+        return self._losses.get(xxhash.xxh3_128_intdigest(pinned), ()) if self._losses else ()
 
     def check_in_worker(self, pinned: bytes) -> None:
         if isinstance(self.storage, LocalStorage):

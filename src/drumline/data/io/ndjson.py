@@ -3,7 +3,7 @@
 import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 from typing import Any, NamedTuple, Self
 
@@ -35,7 +35,7 @@ from drumline.data.io.text import (
     sample,
 )
 
-Spellings = tuple[tuple[str, str], ...]  # Keys, each with the column that it names in another letter case.
+Spellings = tuple[tuple[str, str], ...]  # Columns, each with the key that a file has for it in another case.
 # A backslash, a whole pair, or half of one.
 _ESCAPE = re.compile(rb"(?i)\\\\|\\ud[89ab]\w\w\\ud[c-f]\w\w|(\\ud[89a-f]\w\w)")
 
@@ -123,7 +123,10 @@ class NdjsonFormat:
 
     def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
-            rows = self._parse(data, request, dict(origin.spellings)).lazy()
+            keys = dict(origin.spellings)
+            json_lines.refuse_names(data, keys)
+            frame = self._parse(data, _respelled(request, keys) if keys else request)
+            rows = frame.rename({key: name for name, key in keys.items()}, strict=False).lazy()
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
 
@@ -135,9 +138,9 @@ class NdjsonFormat:
             lines = Lines(text.eol)
             first = text.record(lines)
             text.unread(first)
-            spellings = tuple(json_lines.spellings_in([first], request.schema).items())
-            named = request.keys_in_folder(portion.file)
-            head = first + text.ahead(lines) if named else b""
+            named, head = request.keys_in_folder(portion.file), first + text.ahead(lines)
+            head = head if lines.eol == b"\n" else head.replace(lines.eol, b"\n")
+            spellings = tuple(json_lines.spellings_in(head, request.schema).items())
             keys = tuple(key for key in named if not json_lines.mentions(head, key))
             origin = _Origin(spellings, folder_of(portion.file.path) if keys else "", keys)
             stop = text.enter(portion, lambda offset: text.next_line(offset - 1, lines.eol))
@@ -146,36 +149,25 @@ class NdjsonFormat:
                 data = data if lines.eol == b"\n" else data.replace(lines.eol, b"\n")
                 yield Chunk(portion.file, start, data, origin)
 
-    def _parse(self, data: bytes, request: ReadRequest, spellings: dict[str, str]) -> pl.DataFrame:
+    def _parse(self, data: bytes, request: ReadRequest) -> pl.DataFrame:
         schema = {
             name: request.schema[name] for name in (request.schema if self.is_guessed else request.needed)
         }
-        spellings = {key: name for key, name in spellings.items() if name in schema}
-        schema |= {key: schema[name] for key, name in spellings.items()}
-        tally, original = Tally(), data
+        tally = Tally()
         try:
             frame = json_lines.parse(data, schema)
         except pl.exceptions.PolarsError:
             with json_lines.without_nan(data) as lines:
                 if lines != data:
-                    return self._with_nans(self._parse(lines, request, spellings), data, lines, request)
+                    return self._with_nans(self._parse(lines, request), data, lines, request)
             data, frame = self._parse_mended(data, schema, tally)
         else:
-            needed = [key for key in schema if spellings.get(key, key) in request.needed]
-            frame = self._without_half_pairs(frame, data, needed, tally)
+            frame = self._without_half_pairs(frame, data, list(request.needed), tally)
         if self.is_guessed and not json_lines.holds_every_value(frame, data):
-            if (
-                others := json_lines.spellings_in(json_lines.lines_of(data), request.schema).items()
-                - spellings.items()
-            ):
-                return self._parse(original, request, spellings | dict(sorted(others)))
+            json_lines.refuse_other_spellings(data, request.schema, schema)
             json_lines.refuse_new_keys(data, pl.Struct(schema))
         elif not self.is_guessed and json_lines.may_be_respelled(frame, data):
-            found = (
-                json_lines.spellings_in(json_lines.lines_of(data), request.schema).items() - spellings.items()
-            )
-            if others := {(key, name) for key, name in found if name in schema}:
-                return self._parse(original, request, spellings | dict(sorted(others)))
+            json_lines.refuse_other_spellings(data, request.schema, schema)
         suspects = {
             each.name: each.dtype
             for each in frame
@@ -188,12 +180,9 @@ class NdjsonFormat:
                     json_lines.offset_of(text, data), f"{text!r} in the column {texts.name!r} {cause}"
                 )
         request.tally.bad_records += tally.bad_records
-        for key in schema:
-            name = spellings.get(key, key)
-            if name in request.guessed and name in request.needed and may_be_rounded(frame[key]):
+        for key in request.needed:
+            if key in request.guessed and may_be_rounded(frame[key]):
                 json_lines.refuse_rounding(data, key, schema[key])
-        for key, name in spellings.items():
-            frame = frame.with_columns(frame[name].zip_with(frame[name].is_not_null(), frame[key]))
         return frame
 
     def _with_nans(
@@ -284,3 +273,13 @@ class NdjsonFormat:
                 kept.append(b"\n".rjust(len(line)))
             offset += len(line)
         return b"".join(kept)
+
+
+def _respelled(request: ReadRequest, keys: Mapping[str, str]) -> ReadRequest:
+    """With a file's own keys for the columns."""
+    return replace(
+        request,
+        schema={keys.get(name, name): dtype for name, dtype in request.schema.items()},
+        needed=[keys.get(name, name) for name in request.needed],
+        guessed=[keys.get(name, name) for name in request.guessed],
+    )

@@ -52,6 +52,7 @@ _REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for o
 @dataclass(frozen=True)
 class ParquetFormat:
     rules: ColumnRules
+    has_keys: bool = True  # Whether the keys that a footer notes are columns.
 
     operator = "read_parquet"
     is_columnar = True
@@ -63,11 +64,12 @@ class ParquetFormat:
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         with blamed(file), storage.open(file) as stream:
             footer = Footer(file, stream)
+            columns = footer.columns.with_keys if self.has_keys else footer.schema
             if declared:
-                return dict(footer.columns.with_keys)
+                return dict(columns)
             empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
             far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
-            return footer.columns.with_keys | empty | {name: FarTimes(footer.schema[name]) for name in far}
+            return columns | empty | {name: FarTimes(footer.schema[name]) for name in far}
 
     def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
         notes = footer_entries(storage, files, parquet_keys.NOTE)
@@ -165,6 +167,10 @@ class _Reader:
     def _with_folder_keys(self, footer: Footer) -> Footer:
         """A folder gives the keys that the file lacks, and overrules a note from before it was renamed."""
         request, columns, folder = self._request, footer.columns, folder_of(footer.file.path)
+        if unwanted := columns.keys.keys() - request.schema.keys():
+            footer = copy.copy(footer)
+            unwanted &= partition_of(folder).keys() if request.reads_folders else unwanted
+            footer.columns = columns = columns.without_keys(unwanted)
         named = request.keys_in_folder(footer.file, spelled_as(columns.schema, request.schema))
         if columns.keys and request.reads_folders:
             noted_keys = columns.keys.keys() & request.schema.keys()

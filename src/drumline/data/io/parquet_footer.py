@@ -59,6 +59,12 @@ class Columns:
         other.with_keys = {**self.with_keys, **{key.name: key.dtype for key in keys}}
         return other
 
+    def without_keys(self, names: set[str]) -> "Columns":
+        other = copy.copy(self)
+        other.keys = {name: key for name, key in self.keys.items() if name not in names}
+        other.with_keys = {name: dtype for name, dtype in self.with_keys.items() if name not in names}
+        return other
+
     def leaves(self, names: Iterable[str]) -> list[int]:
         """The positions, within a row group, of the chunks that hold these columns."""
         prefixes = tuple(f"{name}." for name in names)

@@ -3,11 +3,8 @@
 It says everything in its name, since Polars reads any file in a folder that has bytes.
 """
 
-import os
 import re
 from typing import NamedTuple
-
-import xxhash
 
 from drumline.data.io.written_names import WriteId
 
@@ -36,11 +33,8 @@ class GangMark(NamedTuple):
         return "".join(self.call.split("_")[2:])
 
 
-class Spread(NamedTuple):
-    """Of a write with several partitions."""
-
-    partitions: int = 0
-    home: str = ""  # See `home_of`.
+# What a write replaced. Releases up to 0.7.0 did not say, and left no slips that name their partitions.
+WHOLE, NAMED = "whole", "named"
 
 
 class Receipt(NamedTuple):
@@ -49,26 +43,26 @@ class Receipt(NamedTuple):
     size: int  # Of the write's files together.
     write: WriteId
     mark: GangMark = GangMark()
-    spread: Spread = Spread()
+    partitions: int = 0  # Of a write of 0.6.0 or 0.7.0 that had several.
+    kind: str = ""  # Or beside `partitions` a digest that is no longer used.
+
+    @property
+    def names_partitions(self) -> bool:
+        return self.kind in (WHOLE, NAMED)
 
     @property
     def name(self) -> str:
         name = f"{RECEIPT}{self.number:06}-{self.size}-{self.write.attempt}-{self.write.tag}"
         name = f"{name}-{self.mark.step}-{self.mark.call}" if self.mark.call else name
-        return f"{name}.{self.spread.partitions}.{self.spread.home}" if self.spread.partitions > 1 else name
+        return f"{name}.{self.partitions}.{self.kind}" if self.kind else name
 
 
 def receipt_at(path: str) -> Receipt | None:
     if not (found := _NAME.fullmatch(path)):
         return None
     mark = GangMark(found[7] or "", int(found[6] or 0))
-    spread = Spread(int(found[8] or 0), found[9] or "")
-    return Receipt(int(found[2]), found[1], int(found[3]), WriteId(found[5], int(found[4])), mark, spread)
-
-
-def home_of(place: int | str) -> str:
-    """Tells a receipt from its copies. `place` is its inode's number, or on S3 its folder's URL."""
-    return xxhash.xxh32_hexdigest(os.fsencode(str(place)))
+    write = WriteId(found[5], int(found[4]))
+    return Receipt(int(found[2]), found[1], int(found[3]), write, mark, int(found[8] or 0), found[9] or "")
 
 
 def is_within(path: str, folder: str) -> bool:

@@ -11,7 +11,14 @@ from typing import Any
 
 from drumline.data.io.ranges import RangeReader
 from drumline.data.io.s3_client import S3Client
-from drumline.data.io.s3_errors import BadKeysError, BusyError, NoAnswerError, NotFoundError, S3Error
+from drumline.data.io.s3_errors import (
+    BadKeysError,
+    BadRequestError,
+    BusyError,
+    NoAnswerError,
+    NotFoundError,
+    S3Error,
+)
 from drumline.data.io.storage import BUFFER_BYTES, Contents, DeniedError, File, changed
 from drumline.errors import InputError
 
@@ -107,7 +114,7 @@ def blamed(path: str) -> Iterator[None]:
     """Raises no `OSError`, which the formats would take for a damaged file."""
     try:
         yield
-    except BusyError as error:
+    except (BusyError, BadRequestError) as error:
         raise InputError(f"{path}: {error}") from None
     except S3Error as error:
         kind = DeniedError if isinstance(error, BadKeysError) else InputError

@@ -1,11 +1,14 @@
 """Requests to an S3-compatible store, through botocore, which only a job that uses one imports."""
 
+import base64
+import hashlib
 import itertools
 import logging
 import random
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import cache, lru_cache, partial
 from typing import Any, TypeVar
@@ -78,6 +81,11 @@ class S3Client:
 
     def _pages(self, folder: str, recursive: bool, start: str = "") -> Iterator[File | str]:
         bucket, key = _place(folder).values()
+        if start and _is_directory_bucket(bucket):  # It takes only prefixes that end in a slash.
+            wanted = f"{SCHEME}{folder.removeprefix(SCHEME)}/{start}"
+            items = self._pages(folder, recursive)
+            yield from (e for e in items if (e if isinstance(e, str) else e.path).startswith(wanted))
+            return
         prefix = f"{key}/{start}" if key else start
         query = {"Bucket": bucket, "Prefix": prefix} | ({} if recursive else {"Delimiter": "/"})
         while True:
@@ -110,10 +118,30 @@ class S3Client:
     def write(self, path: str, data: bytes, if_new: bool = False) -> None:
         """With `if_new`, raises `ExistsError` if there is such an object, perhaps from an earlier try."""
         condition = {"IfNoneMatch": "*"} if if_new else {}
-        self._request(lambda s3: s3.put_object(**_place(path), Body=data, **condition))
+        fields = _place(path) | _checksum(_place(path)["Bucket"], data) | condition
+        self._request(lambda s3: s3.put_object(Body=data, **fields))
 
     def copy(self, source: str, target: str) -> None:
         self._request(lambda s3: s3.copy_object(**_place(target), CopySource=_place(source)))
+
+    def begin_upload(self, path: str) -> str:
+        """Its id. However often it is completed, an upload puts its object in place once at most."""
+        return str(self._request(lambda s3: s3.create_multipart_upload(**_place(path)))["UploadId"])
+
+    def fill_upload(self, path: str, upload: str, source: str) -> str:
+        """With a copy of the source as its only part. Returns that part's ETag."""
+        fields = {**_place(path), "UploadId": upload, "PartNumber": 1, "CopySource": _place(source)}
+        return str(self._request(lambda s3: s3.upload_part_copy(**fields))["CopyPartResult"]["ETag"])
+
+    def complete_upload(self, path: str, upload: str, etag: str) -> None:
+        """Raises `NotFoundError` if it has been aborted, or completed by an earlier try."""
+        fields = {**_place(path), "UploadId": upload}
+        parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+        self._request(lambda s3: s3.complete_multipart_upload(**fields, MultipartUpload=parts))
+
+    def abort_upload(self, path: str, upload: str) -> None:
+        with suppress(NotFoundError):
+            self._request(lambda s3: s3.abort_multipart_upload(**_place(path), UploadId=upload))
 
     def delete(self, path: str) -> None:
         self._request(lambda s3: s3.delete_object(**_place(path)))
@@ -221,8 +249,15 @@ def _session() -> Any:
     # The settings have been read from the profile already, and this session would keep its first view of it.
     session = Session(session_vars={"profile": (None, None, None, None)})
     session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=parse_time)
-    roots = {"ListObjectsV2": b"ListBucketResult", "CopyObject": b"CopyObjectResult"}
-    for operation, root in (roots | {"DeleteObjects": b"DeleteResult"}).items():
+    roots = {
+        "ListObjectsV2": b"ListBucketResult",
+        "CopyObject": b"CopyObjectResult",
+        "DeleteObjects": b"DeleteResult",
+        "CreateMultipartUpload": b"InitiateMultipartUploadResult",
+        "UploadPartCopy": b"CopyPartResult",
+        "CompleteMultipartUpload": b"CompleteMultipartUploadResult",
+    }
+    for operation, root in roots.items():
         session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
     return session
 
@@ -231,6 +266,17 @@ def _require_result(root: bytes, response_dict: dict[str, Any], **_: Any) -> Non
     """S3 may send status 200 before it knows the outcome, and botocore takes an empty body for success."""
     if response_dict["status_code"] == 200 and root not in response_dict["body"]:
         response_dict["status_code"] = 500
+
+
+def _is_directory_bucket(bucket: str) -> bool:
+    return bucket.endswith("--x-s3")
+
+
+def _checksum(bucket: str, data: bytes) -> dict[str, str]:
+    """A bucket with Object Lock takes no upload without one. All stores know MD5, but for Amazon's newest."""
+    if _is_directory_bucket(bucket):
+        return {"ChecksumAlgorithm": "CRC32"}
+    return {"ContentMD5": base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()}
 
 
 def _place(path: str) -> dict[str, str]:

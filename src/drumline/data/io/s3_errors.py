@@ -1,5 +1,6 @@
 """Sorts botocore's errors by what can be done about them."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -13,6 +14,8 @@ _PASSING_CODES = {
     "Throttling",
     "ThrottlingException",
 }
+# Of status 400, and about the keys or their region. The reply to a HEAD has only its status for a code.
+_KEYS_CODES = re.compile(r"400|.*(Token|Auth|Credential|Signature|AccessKey|AccessDenied|Expired).*")
 
 
 class S3Error(OSError):
@@ -33,6 +36,10 @@ class BadKeysError(S3Error):
     may_have_happened = True  # An earlier try of the request got no clear answer.
 
 
+class BadRequestError(S3Error):
+    """The store does not take such a request, whoever signs it."""
+
+
 class BusyError(S3Error):
     """The server is throttling or failing."""
 
@@ -44,6 +51,8 @@ class NoAnswerError(S3Error):
 def kind_of(status: int, code: str | None) -> type[S3Error]:
     if status in (408, 429) or (status >= 500 and status != 501) or code in _PASSING_CODES:
         return BusyError
+    if status == 400 and code and not _KEYS_CODES.fullmatch(code):
+        return BadRequestError
     kinds = dict.fromkeys((400, 401, 403), BadKeysError) | {404: NotFoundError, 412: ExistsError}
     return kinds.get(status, S3Error)
 

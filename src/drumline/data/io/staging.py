@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 from msgspec import Struct
@@ -20,9 +21,10 @@ from msgspec import Struct
 from drumline.data.io.destination import Destination, Entry, NotStoredError
 from drumline.data.io.receipts import receipt_at
 from drumline.data.io.s3_errors import BadKeysError
-from drumline.data.io.slips import slip_at
+from drumline.data.io.single_copies import abort_copy, is_note
+from drumline.data.io.slips import SLIP, slip_at, slips_for
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, is_part, marked_by, written_by
+from drumline.data.io.written_names import STAGING, WriteId, is_part, marked_by, written_by
 from drumline.durable import Versioned
 
 PLAN_FORMAT = 2
@@ -250,13 +252,24 @@ class Staging:
         else:
             raise OSError(f"some files could not be moved out of {self.path}")
         self._delete_sources(plan.parts)
+        self._abort_copies(plan)
         if plan.has_other_old_files(table):
             return False  # It may be a copy of the old file, or a newer one. So the markers stay.
         # Our own names go even if the listing missed them.
         self._delete([name for name, stamp in plan.old.items() if name in table or not stamp])
-        if plan.receipt:
+        if receipt := receipt_at(f"/{plan.receipt}"):
+            self._leave_slips_above(receipt.write, any(is_part(f"/{name}") for name in plan.parts.values()))
             self._move_in({STAGED_RECEIPT: plan.receipt}, staged)
         return True
+
+    def _leave_slips_above(self, write: WriteId, has_files: bool) -> None:
+        """In the tables of which this folder is a partition, if the user may write there."""
+        for slip in slips_for(self.table, write, 0) if has_files else ():
+            with contextlib.suppress(PermissionError, BadKeysError):
+                others = (slip_at(path) for path in self.files.paths_starting(slip.folder, SLIP))
+                if not any(each and each.name is not None and each.is_of(slip.partition) for each in others):
+                    self.files.write(slip.path, b"")
+                    self.files.sync(slip.folder)
 
     def _has_unlisted(self, parts: dict[str, str], staged: set[str], table: Collection[str]) -> bool:
         sources = [self._path_of(name) for name in parts if name not in staged]
@@ -304,6 +317,14 @@ class Staging:
         """So that a paused process has nothing to copy when it wakes."""
         if self.files.s3:
             for_each(self.files.delete, self.files.delete_together(list(map(self._path_of, names))))
+
+    def _abort_copies(self, plan: CommitPlan) -> None:
+        """Those that a dead or paused process has begun. Their sources are gone, so no more can begin."""
+        if self.files.s3:
+            targets = {self._path_of(name): f"{self.table}/{target}" for name, target in plan.parts.items()}
+            for_each(
+                partial(abort_copy, self.files.s3, targets), filter(is_note, map(self._path_of, self.names()))
+            )
 
     def _delete(self, names: list[str]) -> None:
         for_each(self.files.delete, self.files.delete_together([f"{self.table}/{name}" for name in names]))

@@ -72,8 +72,13 @@ def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
     return {write: missing for write, missing in writes_among(paths).items() if missing}
 
 
+def counted_as_a_whole(paths: Iterable[str]) -> Iterable[WriteId]:
+    """The writes of 0.5.0 that lack files. Their names do not say how many belong in each folder."""
+    return incomplete_writes(path for path in paths if (found := _PART.search(path)) and not found["here"])
+
+
 def shortfalls(paths: Iterable[str], has_keys: Callable[[str], bool]) -> Iterator[str]:
-    """Says of each folder that lacks some of a write's files how many. A whole partition may be dropped."""
+    """Says of each folder that lacks some of a write's files how many."""
     groups: dict[tuple[str, str], list[re.Match[str]]] = defaultdict(list)
     for found in filter(None, map(_PART.search, paths)):
         groups[dirname(found.string), found["tag"]].append(found)

@@ -44,6 +44,8 @@ def positions(columns: Sequence[Column], stored: Sequence[pa.Field]) -> Iterator
     for column in columns:
         if ids and column.id is not None:
             yield ids.get(column.id)
+        elif column.id is not None and not column.stored_names:
+            raise ValueError("its columns have no field ids, and the table knows its own only by those")
         elif len(names) < len(stored):
             raise ValueError("it has columns whose names differ only in letter case")
         else:

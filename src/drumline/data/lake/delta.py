@@ -71,13 +71,13 @@ class DeltaTable:
 
     def _snapshot(self, table: Any) -> Snapshot:
         self._check_features(table)
-        locate = partial(_locate, table.metadata().configuration.get("delta.columnMapping.mode", "none"))
+        mode = table.metadata().configuration.get("delta.columnMapping.mode", "none")
         fields, keys = pa.schema(table.schema().to_arrow()), table.metadata().partition_columns
         # Only the log has a partition's values, even where its files have such a column.
-        columns = (Column(f.name, None, (), ()) if f.name in keys else column_of(f, locate) for f in fields)
+        columns = (Column(f.name, None, (), ()) if f.name in keys else _column_of(mode, f) for f in fields)
         actions = pl.DataFrame(pa.table(table.get_add_actions())).sort("path")
         statistics = actions.select(pl.selectors.by_name("min", "max", require_all=False))
-        bounds = partial(_bounds, statistics, {field.name: locate(field)[1][0] for field in fields})
+        bounds = partial(_bounds, statistics, {field.name: _locate(mode, field)[1][0] for field in fields})
         return Snapshot(types_of(fields), tuple(columns), self._entries(table, actions, keys), bounds)
 
     def _check_features(self, table: Any) -> None:
@@ -109,6 +109,16 @@ def _unescaped(key: Any) -> Any:
     if isinstance(key, bytes) and _ESCAPES.fullmatch(key):
         return bytes.fromhex(key.replace(rb"\u00", b"").decode())
     return key
+
+
+def _column_of(mode: str, field: pa.Field) -> Column:
+    """In the `id` mode, names mean nothing."""
+
+    def locate(field: pa.Field) -> tuple[int | None, list[str]]:
+        id, names = _locate(mode, field)
+        return id, names if id is None else []
+
+    return column_of(field, locate)
 
 
 def _locate(mode: str, field: pa.Field) -> tuple[int | None, list[str]]:

@@ -1,6 +1,7 @@
 """Writes a task's rows as Parquet files in a staging folder."""
 
 import io
+import os
 import uuid
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -10,12 +11,13 @@ import polars as pl
 
 from drumline.data.io import parquet_keys
 from drumline.data.io.destination import Destination
+from drumline.data.io.named_partitions import NamedPartitions
 from drumline.data.io.parquet_checksums import with_checksums
 from drumline.data.io.staging import Moves, for_each
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, rebatched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.partitions import by_folder
+from drumline.data.operators.partitions import by_folder, check_keys
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.data.used_vocabularies import footer_notes
@@ -74,6 +76,7 @@ class WriteParquet:
     notes: Mapping[str, str] | None = None  # Further entries for each footer.
     may_cut: bool = True  # False for the rows of files that have been cut already.
     follows_function: bool = False  # Then the rows' codes are known only once they are made.
+    named: NamedPartitions | None = None  # No row may lie outside them.
 
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
@@ -83,8 +86,9 @@ class WriteParquet:
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
             notes = {**(self.notes or {}), **(footer_notes() if self.follows_function else {})}
+            data = encode(frame, [*self.partition_by, *self._checked_keys(frame)], notes)
             try:
-                self.destination.write(f"{self.staging}/{name}", encode(frame, self.partition_by, notes))
+                self.destination.write(f"{self.staging}/{name}", data)
             except OSError as error:
                 raise Error(
                     f"write_parquet: every node must be able to write {self.staging}: {error}"
@@ -92,6 +96,15 @@ class WriteParquet:
             context.parts.append(
                 Part(frame.height, 0, "", codec.codec_for(frame).id, layout=(folder + name).encode())
             )
+
+    def _checked_keys(self, frame: pl.DataFrame) -> list[str]:
+        """The further columns that the table's own path names. Refuses a row that belongs elsewhere."""
+        table = os.path.dirname(self.staging)
+        own = NamedPartitions.at_end_of(table)
+        check_keys(keys := [key for key in own.names if key in frame.columns], frame.schema)
+        for partitions in filter(None, (own, self.named)):
+            partitions.check_rows(frame, table)
+        return [key for key in keys if key not in self.partition_by]
 
 
 @dataclass(frozen=True)

@@ -1,12 +1,10 @@
 """The `key=value` folders of a partitioned write."""
 
-from collections.abc import Iterator, Sequence
-from urllib.parse import quote
+from collections.abc import Iterator, Mapping, Sequence
 
 import polars as pl
 
-from drumline.data.io.hive import NULL_FOLDER, as_text
-from drumline.data.io.leftovers import is_leftover
+from drumline.data.io.hive import as_text, folder_name
 from drumline.data.io.numbers import is_text
 from drumline.data.operators.context import Context, Frames
 from drumline.errors import PlanError
@@ -41,10 +39,10 @@ def by_folder(frame: pl.DataFrame, keys: Sequence[str]) -> Iterator[tuple[str, p
         yield "".join(f"{_folder_name(key, values[key])}/" for key in keys), part
 
 
-def folder_for_no_rows(schema: pl.Schema, keys: Sequence[str]) -> str:
-    """Each key is its type's zero, since pandas fails on a null."""
-    zeros = {key: _zero_of(schema[key]) for key in keys}
-    return "".join(f"{_folder_name(key, as_text(zero).item())}/" for key, zero in zeros.items())
+def folder_for_no_rows(schema: pl.Schema, keys: Sequence[str], named: Mapping[str, Sequence[str]]) -> str:
+    """A key that has no `named` folder is its type's zero, since pandas fails on a null."""
+    zeros = {key: [_folder_name(key, as_text(_zero_of(schema[key])).item())] for key in keys}
+    return "".join(f"{named.get(key, zeros[key])[0]}/" for key in keys)
 
 
 def _zero_of(dtype: pl.DataType) -> pl.Series:
@@ -54,12 +52,7 @@ def _zero_of(dtype: pl.DataType) -> pl.Series:
 
 
 def _folder_name(key: str, value: str | None) -> str:
-    text = NULL_FOLDER if value is None else quote(value, safe="")
-    if value == NULL_FOLDER:
-        text = text.replace("_", "%5F")
-    name = f"{quote(key, safe='')}={text}"
-    if is_leftover(name):  # Readers may take `kind=a.tmp` for unfinished.
-        name = name.replace(".", "%2E").replace("~", "%7E")
+    name = folder_name(key, value)
     if len(name) > MAX_NAME_BYTES:
         raise PlanError(
             f"write_parquet: the folder name {name[:40]}... is longer than {MAX_NAME_BYTES} bytes. "

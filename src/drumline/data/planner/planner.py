@@ -252,6 +252,8 @@ class _Operators(NodePlanner):
         def cut() -> list[Input]:
             may_be_long = self.query.version.has_long_splits and blocks.is_text(source)
             longest = sizes.LONG_SPLIT_BYTES if may_be_long else sizes.MAX_SPLIT_BYTES
+            if isinstance(source, FileSource):
+                source.refuse_losses(pinned, node.predicate)
             pruned = source.scanned_for(node.predicate) if isinstance(source, FileSource) else source
             splits = pruned.splits(pinned, longest)
             total = sum(split.bytes for split in splits)
