@@ -46,7 +46,7 @@ def test_a_scaler_is_not_spoiled_by_nans_or_a_constant():
 
 def test_a_scaler_takes_rounding_noise_for_a_constant_and_scales_small_real_differences():
     noise = {"sum": [0.1 + 0.2, 0.3], "single": np.float32([0.3, 0.30000004]), "vanishing": [0, 1e-200]}
-    real = {"tiny": [1e-20, 3e-20], "seconds": [1.8e9, 1.8e9 + 0.01], "id": [2**50, 2**50 + 2]}
+    real = {"small": [1e-3, 3e-3], "seconds": [1.8e9, 1.8e9 + 0.01], "id": [2**50, 2**50 + 2]}
     frame = pl.DataFrame(noise | real, strict=False)
     scaled = dl.Scaler.fit(dl.from_polars(frame), frame.columns).transform(frame)
     assert np.abs(scaled[list(noise)].to_numpy()).max() < 1e-7
@@ -179,10 +179,15 @@ def test_a_vocabulary_takes_ids_of_all_128_bits(connected):
 def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypatch):
     net, tax = (pl.col("id").cast(dtype) * share for share in (0.1, 0.25))
     rows = dl.range(1000).select(unpaid=(net + tax) - net - tax, farads=(net - 50) * 1e-15, quarters=tax - 9)
-    with pytest.raises(dl.PlanError, match=r"'unpaid' .* round"):
-        dl.Scaler.fit(rows, "unpaid")
-    std = dl.Scaler.fit(rows.with_columns(pl.col("unpaid").round(2)), cs.all()).std
-    assert std == pytest.approx({"unpaid": 1, "farads": 2.888e-14, "quarters": 72.2}, rel=1e-3, abs=0)
+    for name, each in (
+        ("unpaid", rows),
+        ("farads", rows),
+        ("share", rows.select(share=pl.col("unpaid") / 0.37)),
+    ):
+        with pytest.raises(dl.PlanError, match=rf"'{name}' .* round .* multiply"):
+            dl.Scaler.fit(each, name)
+    std = dl.Scaler.fit(rows.with_columns(pl.col("unpaid").round(2), pl.col("farads") * 1e15), cs.all()).std
+    assert std == pytest.approx({"unpaid": 1, "farads": 28.88, "quarters": 72.2}, rel=1e-3, abs=0)
     monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "6")
     assert dl.Scaler.fit(rows, "unpaid").std["unpaid"] < 1e-4
 
@@ -194,3 +199,9 @@ def test_a_column_that_is_named_like_a_pattern_is_refused(tmp_path):
             encoder.fit(rows, ["^k$"])
     with pytest.raises(dl.PlanError, match="Rename"):
         rows.write_parquet(tmp_path, partition_by=["^k$"])
+
+
+def test_a_scaler_refuses_a_share_of_rounding_noise():
+    net, tax = pl.col("id") * 0.1, pl.col("id") * 0.25
+    with pytest.raises(dl.PlanError, match="zero but for rounding"):
+        dl.Scaler.fit(dl.range(1000).select(unpaid=((net + tax) - net - tax) / net), "unpaid")

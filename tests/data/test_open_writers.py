@@ -1,4 +1,4 @@
-"""A text file that another program has open for writing may be half written."""
+"""A text file that any process has open for writing may be half written."""
 
 import contextlib
 import fcntl
@@ -11,6 +11,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data.io import open_writers
 from tests.data.reading import read, write
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
@@ -41,45 +42,19 @@ def test_another_jobs_submitted_program_counts(shared_cluster, tmp_path):
     path = tmp_path / "a.csv"
     program = f"""
         import os, time
-        import drumline as dl
 
         with open("{path}", "w") as file:
             print("n", 1, sep=os.linesep, file=file, flush=True)
-            print("its own rows:", dl.read_csv(file.name).count(), flush=True)
+            print("written", flush=True)
             while os.path.exists(file.name):
                 time.sleep(0.02)
     """
-    job = shared_cluster.start_cli("submit", shared_cluster.write(program)).wait_for_output("its own rows: 1")
+    job = shared_cluster.start_cli("submit", shared_cluster.write(program)).wait_for_output("written")
     try:
         with pytest.raises(dl.InputError, match="dl-program"):
             dl.read_csv(path).count()
     finally:
         path.unlink(), job.wait()
-
-
-POOL = """
-    from concurrent.futures import ProcessPoolExecutor
-    import drumline as dl
-
-    def leave_open(path):
-        global kept
-        print("n", 1, sep=chr(10), file=(kept := open(path, "w")), flush=True)
-
-    pool = ProcessPoolExecutor(1)
-    with open("{0}/closed.csv", "w") as file:
-        print("n", *pool.map(abs, range(5)), sep=chr(10), file=file)
-    print("closed:", dl.read_csv(file.name).count())
-    pool.submit(leave_open, "{0}/open.csv").result()
-    try:
-        dl.read_csv("{0}/open.csv").count()
-    except dl.InputError as error:
-        print(error)
-"""
-
-
-def test_a_submitted_programs_fork_counts_only_for_the_files_that_it_opened(shared_cluster, tmp_path):
-    output = shared_cluster.cli("submit", shared_cluster.write(POOL.format(tmp_path))).stdout
-    assert "closed: 5" in output and "open.csv may be half written" in output
 
 
 def test_a_command_that_has_inherited_the_file_is_its_writer(shared_cluster, tmp_path):
@@ -99,17 +74,19 @@ def test_a_command_that_has_inherited_the_file_is_its_writer(shared_cluster, tmp
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=dl.InputError, reason="only a submitted program notes what forks inherit"
-)
-def test_so_does_any_programs_fork(tmp_path):
-    with open(tmp_path / "a.csv", "w") as file:
+def test_so_is_a_subshell_and_a_fork_that_only_holds_it(tmp_path):
+    with open(path := tmp_path / "a.csv", "w") as file:
         print("n\n1", file=file, flush=True)
+        line = "(read go; echo 2); true"
+        shell = subprocess.Popen(
+            line, shell=True, stdin=subprocess.PIPE, stdout=file, preexec_fn=lambda: None
+        )
         (fork := multiprocessing.get_context("fork").Process(target=signal.pause)).start()
-    try:
-        assert dl.read_csv(file.name).count() == 1
-    finally:
-        fork.kill(), fork.join()
+    for end in lambda: (fork.kill(), fork.join()), shell.communicate:
+        with pytest.raises(dl.InputError, match="half written"):
+            dl.read_csv(path).count()
+        end()
+    assert dl.read_csv(path).count() == 2
 
 
 def test_another_reader_does_not_matter(tmp_path):
@@ -123,15 +100,15 @@ def test_nor_does_the_writer_of_a_partition_that_a_filter_skips(tmp_path):
         assert dl.read_csv(tmp_path).filter(pl.col("day") < 2).count() == 2
 
 
-def test_the_program_may_keep_its_own_file_open_and_hand_it_to_a_child(tmp_path):
+def test_the_programs_own_open_file_is_refused_unless_it_says_so(tmp_path):
     with tempfile.NamedTemporaryFile("w", dir=tmp_path) as file:
         print("n\n1", file=file, flush=True)
-        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file):
-            assert dl.read_csv(file.name).count() == 1
-            assert dl.get(dl.remote(lambda path: dl.read_csv(path).count()).remote(file.name)) == 1
+        with pytest.raises(dl.InputError, match="half written"):
+            dl.read_csv(file.name).count()
+        assert dl.read_csv(file.name, open_files="read").count() == 1
 
 
-def test_so_may_an_actor(tmp_path):
+def test_so_is_an_actors(tmp_path):
     @dl.remote
     class Log:
         def write(self):
@@ -140,7 +117,17 @@ def test_so_may_an_actor(tmp_path):
 
     log = Log.remote()
     dl.get(log.write.remote())
-    assert dl.read_csv(tmp_path / "a.csv").count() == 1
+    with pytest.raises(dl.InputError, match="half written"):
+        dl.read_csv(tmp_path / "a.csv").count()
+
+
+def test_so_is_one_whose_writer_cannot_be_seen(tmp_path, monkeypatch):
+    monkeypatch.setattr(open_writers.OpenWriters, "_by_path", {})
+    with (
+        open(path := write(tmp_path / "a.csv", "n\n1\n"), "a"),
+        pytest.raises(dl.InputError, match="container"),
+    ):
+        read(dl.read_csv(path))
 
 
 def test_a_file_system_that_grants_no_lease_shows_no_writer(tmp_path, monkeypatch):
@@ -150,5 +137,6 @@ def test_a_file_system_that_grants_no_lease_shows_no_writer(tmp_path, monkeypatc
         return call(file, command, *arguments)
 
     monkeypatch.setattr(fcntl, "fcntl", as_on_nfs)
+    monkeypatch.setattr(open_writers, "_LOCAL_SYSTEMS", set())
     with open_in_another_program(path := write(tmp_path / "a.csv", "n\n1\n"), "r"):
         assert read(dl.read_csv(path)).height == 1

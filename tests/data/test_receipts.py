@@ -4,7 +4,10 @@ import itertools
 import shutil
 import threading
 import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from posixpath import dirname
 from types import SimpleNamespace
 
 import duckdb
@@ -17,10 +20,12 @@ import drumline as dl
 from drumline.data import publish
 from drumline.data.io import late_copies, receipts, staging
 from drumline.data.io.destination import Destination
+from drumline.data.io.s3_client import S3Client
 from drumline.data.io.slips import Slip
 from drumline.data.io.storage import File
-from drumline.data.io.written_names import WriteId
+from drumline.data.io.written_names import WriteId, written_by
 from tests.data.test_commits import Table
+from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
@@ -39,6 +44,27 @@ def in_s3(s3_store):
             return {key: data for key, data in s3_store.objects.items() if "/part-" in key}
 
     return Table()
+
+
+@pytest.fixture
+def as_0_7(s3_store, in_s3, monkeypatch):
+    """Each write leaves the receipt and the slips of release 0.7.0, whose copies could land late."""
+    write = in_s3.write
+
+    def write_as_then(rows, below="", **options):
+        before = in_s3.parts()
+        write(rows, below, **options)
+        gone = {(dirname(key), written_by(key)) for key in before.keys() - in_s3.parts()}
+        new = in_s3.parts().keys() - before
+        counts, [(tag, attempt)] = Counter(map(dirname, new)), set(map(written_by, new))
+        remove(s3_store, ".of-")
+        s3_store.objects = {key.removesuffix(".0.whole"): data for key, data in s3_store.objects.items()}
+        for folder, old in gone | {(each, None) for each in counts.keys() - dict(gone)}:
+            ending = f".{old.attempt}-{old.tag}" if old else ""
+            place = folder if folder == f"t{below}" else f"{folder}/.drumline"
+            s3_store.objects[f"{place}/.drumline-slip-{counts[folder]}-{attempt}-{tag}{ending}"] = b""
+
+    monkeypatch.setattr(in_s3, "write", write_as_then)
 
 
 @pytest.mark.parametrize("keys", [None, "day"])
@@ -64,7 +90,9 @@ def test_a_folder_with_only_receipts_is_empty_and_keeps_only_the_newest(tmp_path
 
 @pytest.mark.parametrize("blocks", [1, 3])
 @pytest.mark.parametrize("first, second", [("", ""), ("/day=1", ""), ("", "/day=1")])
-def test_a_part_that_lands_after_the_next_write_is_not_read(s3_store, in_s3, blocks, first, second):
+def test_an_old_part_that_lands_after_the_next_write_is_not_read(
+    s3_store, in_s3, as_0_7, blocks, first, second
+):
     def write(rows, below):
         rows, keys = (rows, None) if below else (rows.with_columns(day=1), "day")
         in_s3.write(rows, below, partition_by=keys, overwrite=True)
@@ -88,9 +116,38 @@ def test_a_copy_that_reaches_the_store_after_the_next_write_finds_no_source(in_s
     assert requests and sorted(pl.concat(map(pl.read_parquet, in_s3.parts().values()))["id"]) == [0, 1]
 
 
-def test_a_stored_receipts_name_gives_its_partitions_and_home():
+@pytest.mark.parametrize("step", ["fill_upload", "complete_upload"])
+def test_a_paused_copy_puts_no_file_in_place_after_the_next_write(s3_store, in_s3, monkeypatch, step):
+    perform, is_first, woken = getattr(S3Client, step), threading.Lock(), threading.Event()
+
+    def pause_first(client, path, *rest):
+        if "/part-" in path and is_first.acquire(blocking=False):
+            woken.wait()
+        return perform(client, path, *rest)
+
+    monkeypatch.setattr(S3Client, step, pause_first)
+    with ThreadPoolExecutor(1) as thread:
+        paused = thread.submit(in_s3.write, dl.range(6, 1))
+        try:
+            wait_for(is_first.locked, "the copy to begin")
+            in_s3.write(dl.range(2, 1), overwrite=True)
+        finally:
+            woken.set()
+        paused.result()
+    assert [pl.read_parquet(data).height for data in in_s3.parts().values()] == [2]
+    assert not s3_store.uploads and not any("staging" in key for key in s3_store.objects)
+
+
+def test_a_writer_that_may_not_abort_uploads_is_refused_before_it_commits(s3_store, in_s3):
+    s3_store.refuse = lambda request: (403, "AccessDenied") if request.action == "ABORT" else None
+    with pytest.raises(dl.Error, match="s3:AbortMultipartUpload"):
+        in_s3.write(dl.range(3))
+    assert not s3_store.objects
+
+
+def test_a_stored_receipts_name_gives_its_partitions():
     receipt = receipts.receipt_at("/t/" + (name := ".drumline-receipt-000002-900-0-ab12-7-cd34.3.0a1b2c3d"))
-    assert (receipt.spread, receipt.mark, receipt.name) == ((3, "0a1b2c3d"), ("cd34", 7), name)
+    assert (receipt.partitions, receipt.mark, receipt.name) == (3, ("cd34", 7), name)
 
 
 def test_a_marker_that_lands_after_its_write_shuts_nothing(s3_store, in_s3):
@@ -161,7 +218,7 @@ def test_a_partition_that_was_replaced_by_hand_is_read(s3_store, in_s3, removed,
 
 @pytest.mark.parametrize("has_slip", [False, True])
 @pytest.mark.parametrize("doubt", ["emptied", "of 0.6.0", "replaced twice"])
-def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, doubt, has_slip):
+def test_a_file_that_may_be_late_or_restored_is_named(s3_store, in_s3, as_0_7, doubt, has_slip):
     in_s3.write(days(a=1), partition_by="day")
     slips = objects_in(s3_store, "t/day=a/.drumline/") if has_slip else {}
     [(key, data)] = in_s3.parts().items()
@@ -192,7 +249,7 @@ def test_executors_copy_a_large_writes_files_and_old_ones_go_together(s3_store, 
         in_s3.write(dl.range(40, 40), overwrite=True)
     assert in_s3.ids() == list(range(40)) and len(in_s3.parts()) == 40
     assert moved and not any("/part-" in target for target in moved)
-    assert sum(each.action == "DELETE" for each in s3_store.requests) < 20
+    assert sum(each.action == "DELETE" and ".upload-" not in each.key for each in s3_store.requests) < 20
 
 
 def test_old_files_are_deleted_singly_if_the_store_will_not_delete_many(s3_store, in_s3):

@@ -336,12 +336,15 @@ def test_so_is_a_read_of_one_that_it_lists_under_another(s3):
         dl.read_csv("s3://logs//many", storage_options=s3.options())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other libraries read no slips")
-def test_another_library_leaves_out_a_file_that_s3_copied_late(s3, connected):
-    options = {"storage_options": s3.options()}
-    dl.range(3, blocks=1).write_parquet("s3://logs/landed", **options)
-    [late] = s3.client.list_objects_v2(Bucket="logs", Prefix="landed/part-")["Contents"]
-    data = s3.client.get_object(Bucket="logs", Key=late["Key"])["Body"].read()
+def test_no_file_lands_when_its_request_reaches_the_store_after_the_next_write(s3, connected, monkeypatch):
+    options, sent, call = {"storage_options": s3.options()}, [], BaseClient._make_api_call
+    with monkeypatch.context() as patch:
+        patch.setattr(BaseClient, "_make_api_call", lambda *given: (sent.append(given), call(*given))[1])
+        dl.range(3, blocks=1).write_parquet("s3://logs/landed", **options)
     dl.range(5, blocks=1).write_parquet("s3://logs/landed", overwrite=True, **options)
-    s3.put(late["Key"], data)
+    [late] = [
+        e for e in sent if e[1] in ("CopyObject", "CompleteMultipartUpload") and "/part-" in e[2]["Key"]
+    ]
+    with pytest.raises(ClientError, match="NoSuchUpload"):
+        call(*late)
     assert pl.read_parquet("s3://logs/landed/*.parquet", credential_provider=None, **options).height == 5

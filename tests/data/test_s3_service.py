@@ -1,5 +1,7 @@
 """S3 as a service behaves: it throttles, its keys expire, and its policies grant little."""
 
+import base64
+import hashlib
 import os
 import socket
 from types import SimpleNamespace
@@ -10,8 +12,11 @@ from botocore.session import Session
 
 import drumline as dl
 from drumline.data.io import s3_client, s3_credentials
+from drumline.data.io.s3_client import S3Client
 from drumline.data.io.source import Tally
 from tests.data.reading import read
+from tests.support import fake_s3
+from tests.support.memory_s3 import MemoryS3
 
 pytestmark = pytest.mark.usefixtures("only_loopback")
 
@@ -233,7 +238,7 @@ def test_a_grant_of_one_prefix_is_enough_to_write_overwrite_and_read(s3, connect
     assert dl.read_parquet(url, **options).collect()["id"].to_list() == list(range(10))
     others = [key for key in s3.objects if not key.startswith(("in/", f"{folder}/part-"))]
     kinds = sorted(key.removeprefix(f"{folder}/.drumline-").partition("-")[0] for key in others)
-    assert kinds == ["receipt", "receipt", "slip"]
+    assert kinds == ["receipt", "receipt"]
     with pytest.raises(dl.Error, match="AccessDenied"):
         dl.range(10).write_parquet("s3://b/teams/other", **options)
 
@@ -284,3 +289,32 @@ def test_a_task_opens_a_dataset_with_the_programs_profile(s3, connected, write_p
     write_profiles(of_the_program=keys("key"))
     monkeypatch.setenv("AWS_PROFILE", "of_the_program")
     assert dl.get(dl.remote(lambda: dl.read_csv("s3://b/in").count()).remote()) == 4
+
+
+def test_each_upload_has_a_checksum_for_a_bucket_with_object_lock(s3, monkeypatch):
+    headers, put = [], fake_s3._Handler.on_put
+    monkeypatch.setattr(
+        fake_s3._Handler, "on_put", lambda e, request: (headers.append(e.headers), put(e, request))
+    )
+    S3Client(s3.options()).write("b/a", b"rows")
+    assert [base64.b64decode(each["Content-MD5"]) for each in headers] == [hashlib.md5(b"rows").digest()]
+
+
+def test_a_directory_bucket_is_asked_only_for_prefixes_that_end_in_a_slash(monkeypatch):
+    store, prefixes = MemoryS3(monkeypatch), []
+    store.objects |= dict.fromkeys(["logs/day-1.csv", "logs/day-2.csv", "logs/other.csv"], b"n\n1\n")
+    list_page = store.list_objects_v2
+    store.list_objects_v2 = lambda **query: (prefixes.append(query["Prefix"]), list_page(**query))[1]
+    assert (
+        read(dl.read_csv("s3://b--use1-az4--x-s3/logs/day-*.csv", storage_options=store.options())).height
+        == 2
+    )
+    assert prefixes and all(each.endswith("/") for each in prefixes if each)
+
+
+@pytest.mark.parametrize(("code", "blames_keys"), [("InvalidArgument", False), ("ExpiredToken", True)])
+def test_status_400_blames_the_keys_only_if_its_code_does(s3, code, blames_keys):
+    s3.refuse = lambda request: (400, code) if request.action == "LIST" else None
+    with pytest.raises(dl.InputError, match=code) as refusal:
+        dl.read_csv("s3://b/logs", storage_options=s3.options())
+    assert ("keys" in str(refusal.value)) == blames_keys

@@ -191,6 +191,36 @@ def test_a_json_key_in_another_case_is_read_with_a_schema(tmp_path):
     ]
 
 
+@pytest.mark.parametrize("options", [{"schema": {"id": pl.String}}, {"infer_schema_files": 1}])
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"id": "r1", "Id": "e1"}\n{"Id": "e2"}\n',
+        '{"Id": "e1"}\n' * 20_000 + '{"id": null, "Id": "e2"}\n',
+        '{"id": "r1"}\n' * 20_000 + '{"Id": "e2"}\n',
+    ],
+    ids=["both", "its own name late", "the other late"],
+)
+def test_a_json_file_that_has_a_key_in_two_cases_is_refused_until_both_are_named(tmp_path, text, options):
+    paths = [write(tmp_path / "a.json", '{"id": "plain"}\n'), write(tmp_path / "b.json", text)]
+    with pytest.raises(dl.InputError, match=r"b.json, line \d+: .* Name both"):
+        read(dl.read_ndjson(paths, **options), 1 << 16)
+    both = {"id": pl.String, "Id": pl.String}
+    assert read(dl.read_ndjson(paths, schema=both)).equals(pl.read_ndjson(paths, schema=both))
+
+
+def test_a_json_null_is_not_filled_from_a_key_in_another_case(tmp_path):
+    path = write(tmp_path / "a.json", '{"id": "r1", "Id": "e1"}\n{"id": null, "Id": "e2"}\n')
+    assert read(dl.read_ndjson(path, schema={"id": pl.String}))["id"].to_list() == ["r1", None]
+
+
+def test_semicolons_separate_columns_unless_an_option_says_otherwise(tmp_path):
+    (rows := pl.DataFrame({"a;b": ["1;2", "3;4"]})).write_csv(path := tmp_path / "a.csv")
+    assert read(dl.read_csv(path)).to_dict(as_series=False) == {"a": [1, 3], "b": [2, 4]}
+    for options in {"separator": ","}, {"schema": rows.schema}, {"columns": ["a;b"]}:
+        assert read(dl.read_csv(path, **options)).equals(rows)
+
+
 def test_json_arrays_of_other_lengths_are_bad_values(tmp_path):
     path = write(tmp_path / "a.json", '{"v": [2, 2]}\n{"v": [1]}\n{"v": null}\n{"v": [4, 4, 4]}\n')
     schema, tally = {"v": pl.Array(pl.Int64, 2)}, Tally()

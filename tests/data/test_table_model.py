@@ -28,8 +28,8 @@ class History:
         self.model, self.backups, self.ids, self.put_back = {}, [], itertools.count(), set()
 
     def run(self, steps):
-        changes = [self.write, self.compact, self.drop, self.back_up, self.restore]
-        for change in self.random.choices(changes, [4, 2, 1, 2, 2], k=steps):
+        changes = [self.write, self.compact, self.drop, self.back_up, self.restore, self.replace_some]
+        for change in self.random.choices(changes, [4, 2, 1, 2, 2, 2], k=steps):
             change()
             for folder in "", self.random.choice(FOLDERS):
                 self.check(folder)
@@ -66,6 +66,7 @@ class History:
         ids, blocks = list(itertools.islice(self.ids, self.random.randint(1, 6))), self.random.randint(1, 3)
         rows = dl.range(len(ids), blocks).select(pl.col("id") + ids[0]).with_columns(day=pl.col("id") % 3)
         folder, overwrite = self.random.choice(FOLDERS), self.random.random() < 0.8
+        rows = rows.drop("day") if folder in PARTITIONS else rows
         if overwrite or not self.within(folder):
             return self.commit(rows, ids, folder, overwrite)
         with pytest.raises(dl.PlanError, match="already has files"):
@@ -74,17 +75,43 @@ class History:
     def compact(self):
         if ids := list(itertools.chain(*self.within(folder := self.random.choice(FOLDERS)).values())):
             self.check(folder)
-            self.commit(self.rows(folder).repartition(1), ids, folder, overwrite=True)
+            rows = self.rows(folder).select("id").repartition(1)
+            rows = rows if folder in PARTITIONS else rows.with_columns(day=pl.col("id") % 3)
+            self.commit(rows, ids, folder, overwrite=True)
+
+    def replace_some(self):
+        table, days = self.random.choice(["", "/inner"]), self.random.sample(range(3), 2)
+        if self.within(table).keys() - {f"{table}/day={day}" for day in range(3)}:
+            return
+        print("replace", repr(table), days, ids := [next(self.ids)])
+        rows = dl.from_polars(pl.DataFrame({"id": ids, "day": days[0]}))
+        rows.write_parquet(self.name + table, partitions={"day": days}, **self.options)
+        for day, contents in zip(days, [{"": ids}, {}], strict=True):
+            self.replace(f"{table}/day={day}", contents)
 
     def commit(self, rows, ids, folder, overwrite):
         key = "day" if folder not in PARTITIONS and self.random.random() < 0.7 else None
         print("write", repr(folder), ids, key)
+        rows = rows if key else rows.select("id")
         rows.write_parquet(self.name + folder, partition_by=key, overwrite=overwrite, **self.options)
         by_day = {f"/day={day}": [id for id in ids if id % 3 == day] for day in range(3)}
         self.replace(folder, by_day if key else {"": ids})
 
-    def drop(self, folder=None):
-        print("drop", folder := folder or self.random.choice(PARTITIONS))
+    def drop(self):
+        had_rows = self.within(folder := self.random.choice(PARTITIONS))
+        table, _, day = folder.rpartition("/day=")
+        if had_rows and self.random.random() < 0.5:
+            print("drop", folder)
+            dl.drop_partitions(self.name + table, {"day": [int(day)]}, **self.options)
+            for each in [each for each in self.within(table) if each.endswith(f"/day={day}")]:
+                self.replace(each, {})
+        elif had_rows:
+            self.delete(folder)
+            if self.files.entries(self.path + table, recursive=True):
+                dl.drop_partitions(self.name + table, "missing", **self.options)
+
+    def delete(self, folder):
+        print("delete", folder)
         self.files.delete_folder(self.path + folder)
         self.replace(folder, {})
 
@@ -100,7 +127,7 @@ class History:
             return
         home, files, ids = self.random.choice(self.backups)
         folder = self.random.choice([home, home, self.random.choice(PARTITIONS)])
-        self.drop(folder)
+        self.delete(folder)
         print("restore", home, ids, "ending:", ending := self.random.choice(["", ".parquet"]))
         self.files.make_folder(self.path + folder)
         for name in (name for name in files if name.endswith(ending)):

@@ -19,7 +19,6 @@ def not_refused(reason):
     return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
 
 
-@not_refused("only a writer in another program on the same host is noticed")
 @pytest.mark.parametrize(("format", "text"), [("csv", "n\n1\n"), ("ndjson", '{"n": 1}\n')])
 def test_a_half_written_file_is_refused(tmp_path, format, text):
     with open(tmp_path / f"a.{format}", "w") as writer:

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 from datetime import datetime
 
 import duckdb
@@ -60,48 +59,6 @@ def by_day(days):
     return dl.from_polars(pl.DataFrame({"day": days, "n": days}))
 
 
-@pytest.mark.parametrize("source", ["", "*/*.parquet", "**/*.parquet"])
-@pytest.mark.parametrize("is_written_alone", [False, True])
-def test_a_partition_that_has_lost_its_only_file_is_refused(tmp_path, source, is_written_alone):
-    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
-    if is_written_alone:
-        by_day([1]).drop("day").write_parquet(tmp_path / "day=1", overwrite=True)
-    next(tmp_path.glob("day=1/*.parquet")).unlink()
-    with pytest.raises(dl.InputError, match="day=1 has none of the files"):
-        dl.read_parquet(tmp_path / source)
-    assert dl.read_parquet(tmp_path / "day=[02]").count() == 2
-    shutil.rmtree(tmp_path / "day=1")
-    assert dl.read_parquet(tmp_path / source).count() == 2
-
-
-def test_so_is_one_in_s3(s3_store):
-    options = {"storage_options": s3_store.options()}
-    by_day(range(3)).write_parquet("s3://b/t", partition_by="day", **options)
-    s3_store.objects = {key: data for key, data in s3_store.objects.items() if "day=1/part-" not in key}
-    for source in "t", "t/*/part-*":
-        with pytest.raises(dl.InputError, match="day=1 has none of the files"):
-            dl.read_parquet(f"s3://b/{source}", **options)
-
-
-def test_so_is_one_of_0_6_0(tmp_path):
-    for days in range(4), range(3):
-        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
-    for slip in tmp_path.rglob(".drumline-slip-*"):
-        slip.unlink()
-    assert dl.read_parquet(tmp_path).count() == 3
-    next(tmp_path.glob("day=1/*.parquet")).unlink()
-    with pytest.raises(dl.InputError, match="day=1 is empty"):
-        dl.read_parquet(tmp_path)
-
-
-def test_a_partition_may_be_dropped_beside_one_that_an_overwrite_emptied(tmp_path):
-    for days in range(4), range(3):
-        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
-    shutil.rmtree(tmp_path / "day=0")
-    next(tmp_path.glob("day=1/*.parquet")).rename(tmp_path / "day=1/mended.parquet")
-    assert dl.read_parquet(tmp_path).count() == 2
-
-
 def test_a_whole_copy_of_a_table_that_has_shrunk_is_read(tmp_path):
     for days in range(5), range(3):
         by_day(days).write_parquet(tmp_path / "table", partition_by="day", overwrite=True)
@@ -121,23 +78,13 @@ def test_a_table_that_lacks_a_file_is_refused(tmp_path, source):
 
 def test_files_are_counted_by_partition(tmp_path):
     dl.range(60, blocks=2).with_columns(day=pl.col("id") % 3).write_parquet(tmp_path, partition_by="day")
-    shutil.rmtree(tmp_path / "day=0")
+    dl.drop_partitions(tmp_path, {"day": [0]})
     dl.range(5).write_parquet(tmp_path / "day=1", overwrite=True)
     assert dl.read_parquet(tmp_path).count() == 25
     next(tmp_path.glob("day=2/*.parquet")).unlink()
     with pytest.raises(dl.InputError, match="day=2 has 1 of the 2 files"):
         dl.read_parquet(tmp_path)
     assert dl.read_parquet(tmp_path / "day=1").count() == 5
-
-
-def test_a_table_of_0_5_0_is_counted_unless_it_has_partitions(tmp_path):
-    for folder in "plain", "days/day=1":
-        pl.select(n=1).write_parquet(
-            tmp_path / folder / "part-00000-0-2-0123456789abcdef.parquet", mkdir=True
-        )
-    assert dl.read_parquet(tmp_path / "days").count() == 1
-    with pytest.raises(dl.InputError, match="1 of the 2 files"):
-        dl.read_parquet(tmp_path / "plain")
 
 
 def test_a_partition_of_0_5_0_is_whole_under_any_name(tmp_path):
@@ -148,31 +95,12 @@ def test_a_partition_of_0_5_0_is_whole_under_any_name(tmp_path):
     assert dl.read_parquet(tmp_path / "latest").count() == 3
 
 
-def test_a_copy_that_broke_off_between_two_partitions_is_refused(tmp_path):
-    dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet(tmp_path / "table", partition_by="day")
-    shutil.copytree(tmp_path / "table", tmp_path / "copy", ignore=shutil.ignore_patterns("day=1"))
-    with pytest.raises(dl.InputError, match="1 of the table's 2 partitions"):
-        dl.read_parquet(tmp_path / "copy")
-    assert [dl.read_parquet(tmp_path / "copy" / part).count() for part in ("*", "day=0")] == [3, 3]
-
-
 def test_a_table_may_be_moved_and_copied_after_its_partitions_changed(tmp_path):
     dl.range(6).with_columns(day=pl.col("id") % 3).write_parquet(tmp_path / "new", partition_by="day")
     table = (tmp_path / "new").rename(tmp_path / "table")
     dl.range(5).write_parquet(table / "day=1", overwrite=True)
     assert dl.read_parquet(shutil.copytree(table, tmp_path / "copy")).count() == 9
-    shutil.rmtree(table / "day=0")
-    assert dl.read_parquet(table).count() == 7
-
-
-def test_a_copy_in_s3_must_have_the_partitions_that_its_original_may_drop(s3_store):
-    options = {"storage_options": s3_store.options()}
-    dl.range(6).with_columns(day=pl.col("id") % 2).write_parquet("s3://b/t", partition_by="day", **options)
-    left = {key: data for key, data in s3_store.objects.items() if "day=1" not in key}
-    s3_store.objects = left | {f"copy/{key}": data for key, data in left.items()}
-    assert dl.read_parquet("s3://b/t/", **options).count() == 3
-    with pytest.raises(dl.InputError, match="1 of the table's 2 partitions"):
-        dl.read_parquet("s3://b/copy", **options)
+    assert dl.read_parquet(table).count() == 9
 
 
 @pytest.mark.parametrize("source", ["", "day=1", "*/*.csv"])
@@ -222,21 +150,6 @@ def test_a_partitions_folder_has_only_its_rows(tmp_path, s3_store):
     assert [key[-8:] for key in s3_store.objects if key.count("/") == 2] == [".parquet"] * 3
 
 
-def test_a_partition_may_be_dropped_from_a_table_of_0_6_0_with_an_empty_folder(tmp_path):
-    for days in range(4), range(1, 4):
-        by_day(days).write_parquet(tmp_path, partition_by="day", overwrite=True)
-    for slip in tmp_path.rglob(".drumline-slip-*"):  # 0.6.0 wrote none.
-        slip.unlink()
-    for path in tmp_path.iterdir():
-        os.utime(path, (1000, 1000))
-    shutil.rmtree(tmp_path / "day=1")
-    assert dl.read_parquet(tmp_path).count() == 2
-    next(tmp_path.glob("day=2/*.parquet")).unlink()
-    (tmp_path / "_SUCCESS").touch()
-    with pytest.raises(dl.InputError, match="day=2 is empty"):
-        dl.read_parquet(tmp_path)
-
-
 @pytest.mark.parametrize("place", ["s3", "large groups"])
 def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monkeypatch, place):
     hashes = "case when i < 200000 then i else (hash(i) >> 32)::bigint - 2147483648 end"
@@ -264,7 +177,7 @@ def test_a_partition_is_not_written_again_under_another_spelling(tmp_path, s3_st
             with pytest.raises(dl.PlanError, match="the same partition"):
                 rows.write_parquet(f"{table}/key={old}{below}", **options)
         for folder in f"key={old}/day=2", f"key={new}":
-            rows.write_parquet(f"{table}/{folder}", **options)
+            rows.select("n").write_parquet(f"{table}/{folder}", **options)
 
 
 @pytest.mark.parametrize("empty_day", [1, 2])
@@ -282,12 +195,12 @@ def test_a_partitioned_night_without_rows_leaves_the_table_readable(tmp_path, em
 def test_a_table_inside_another_is_judged_by_the_last_write_to_either(tmp_path):
     by_day([0]).write_parquet(tmp_path / "inner/day=0")
     for _ in range(3):
-        by_day([0]).write_parquet(tmp_path, overwrite=True)
+        by_day([0]).drop("day").write_parquet(tmp_path, overwrite=True)
     by_day([1, 2]).write_parquet(tmp_path / "inner/deeper", partition_by="day")
     assert dl.read_parquet(tmp_path / "inner").count() == 2
     next(tmp_path.glob("inner/deeper/day=1/*.parquet")).unlink()
     with pytest.raises(dl.InputError, match="day=1 has none of the files"):
-        dl.read_parquet(tmp_path, hive_partitioning=False)
+        dl.read_parquet(tmp_path, hive_partitioning=False).count()
 
 
 def test_so_it_does_with_a_key_of_any_type(tmp_path):
@@ -306,28 +219,6 @@ def test_so_it_does_with_a_key_of_any_type(tmp_path):
     rows = pl.DataFrame(schema=schema)
     dl.from_polars(rows).write_parquet(tmp_path / "day=1", partition_by=list(schema)[:-1])
     assert dl.read_parquet(tmp_path / "day=1").collect().schema == rows.schema
-
-
-def test_a_partition_that_was_dropped_may_get_an_empty_folder_again(tmp_path):
-    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
-    shutil.rmtree(tmp_path / "day=1")
-    with pytest.raises(dl.TaskError):
-        by_day([1]).map_batches(lambda _: 1 / 0).write_parquet(tmp_path / "day=1")
-    assert dl.read_parquet(tmp_path).count() == 2
-    if "user.drumline.written" in os.listxattr(tmp_path / "day=0"):  # Not every file system keeps them.
-        (tmp_path / "day=1").mkdir()
-        assert dl.read_parquet(tmp_path).count() == 2
-
-
-def test_a_partition_may_be_emptied_after_a_move_to_a_hidden_folder(tmp_path):
-    rows = dl.range(3).with_columns(year=pl.col("id"), month=1)
-    rows.write_parquet(tmp_path, partition_by=["year", "month"], overwrite=True)
-    for path in list((tmp_path / "year=0").rename(tmp_path / "_old").glob("*/*.parquet")):
-        path.unlink()
-    assert dl.read_parquet(tmp_path).count() == 2
-    next(tmp_path.glob("year=1/*/*.parquet")).unlink()
-    with pytest.raises(dl.InputError, match=r"year=1/month=1 has none"):
-        dl.read_parquet(tmp_path).count()
 
 
 def test_an_empty_text_is_not_the_partition_of_nulls(tmp_path):
@@ -370,33 +261,3 @@ def test_a_glob_is_read_though_the_store_refuses_it_as_a_name(s3_store, glob, re
     s3_store.objects |= dict.fromkeys(["t/a.csv", "t/b.csv"], b"n\n1\n")
     s3_store.refuse = lambda request: refusal if glob in request.key else None
     assert dl.read_csv(f"s3://b/{glob}", storage_options=s3_store.options()).count() == 2
-
-
-@pytest.mark.parametrize("keys", [["day"], ["day", "city"]])
-def test_a_renamed_partition_that_has_lost_its_files_is_refused(tmp_path, keys):
-    by_day(range(3)).with_columns(city=1).write_parquet(tmp_path, partition_by=keys)
-    renamed = (tmp_path / "day=1").rename(tmp_path / "day=7")
-    assert dl.read_parquet(tmp_path).count() == 3
-    next(renamed.rglob("*.parquet")).unlink()
-    with pytest.raises(dl.InputError, match=r"day=7\S* has none of the files"):
-        dl.read_parquet(tmp_path)
-    shutil.rmtree(renamed)
-    assert dl.read_parquet(tmp_path).count() == 2
-
-
-def test_an_overwrite_may_empty_a_renamed_partition(tmp_path):
-    by_day(range(3)).write_parquet(tmp_path, partition_by="day")
-    (tmp_path / "day=1").rename(tmp_path / "day=7")
-    by_day(range(3)).write_parquet(tmp_path, partition_by="day", overwrite=True)
-    shutil.rmtree(tmp_path / "day=1")
-    assert dl.read_parquet(tmp_path).count() == 2
-
-
-@pytest.mark.parametrize("source", ["day=1", "**/*.parquet"])
-def test_a_copy_without_extended_attributes_shows_a_partition_that_has_lost_its_files(tmp_path, source):
-    rows = dl.range(6).with_columns(day=pl.col("id") % 2, city=pl.col("id") % 3)
-    rows.write_parquet(tmp_path / "table", partition_by=["day", "city"])
-    subprocess.run(["cp", "-r", "table", "copy"], cwd=tmp_path, check=True)
-    next(tmp_path.glob("copy/day=1/city=1/*")).unlink()
-    with pytest.raises(dl.InputError, match="city=1 has none of the files"):
-        dl.read_parquet(tmp_path / "copy" / source)

@@ -8,7 +8,10 @@ from polars.lazyframe.group_by import LazyGroupBy
 
 from drumline.errors import PlanError
 
-_BY_KEY = "repartition(by=key).map_batches(fn), and call {name}() on each frame in fn"
+_BY_KEY = (
+    "repartition(by=key).map_batches(fn), and in fn call {name}() on each part of "
+    "frame.sort(time).partition_by(key)"
+)
 _COLLECTED = "collect() or head(n) for a Polars frame, which has {name}"
 
 # Each key lists methods, and `{name}` stands for the one that was asked for.
@@ -19,7 +22,7 @@ _FOR_DATASETS = {
     "fill_nan": "with_columns(pl.selectors.float().fill_nan(value))",
     "drop_nans": "filter(pl.all_horizontal(pl.selectors.float().is_not_nan().fill_null(True)))",
     "shift": "with_columns(pl.all().shift(n))",
-    "fold": "select(pl.fold(start, function, pl.all()))",
+    "fold": "map_batches(lambda frame: frame.fold(function).to_frame())",
     "corr": "select(pl.corr(a, b))",
     "hash_rows": "select(pl.struct(pl.all()).hash())",
     "to_struct": "select(pl.struct(pl.all()))",
@@ -27,9 +30,10 @@ _FOR_DATASETS = {
     "first": "limit(1)",
     "clear": "limit(0)",
     "slice": "with_row_index().filter(pl.col('index').is_between(first, last))",
-    "gather": "with_row_index().filter(pl.col('index').is_in(numbers))",
+    "gather": "with_row_index().filter(pl.col('index').is_in(numbers)), which gives each once and in order",
     "gather_every": "with_row_index().filter(pl.col('index') % n == 0)",
-    "tail last reverse": "with_row_index().sort('index', descending=True), and limit(n) for the last rows",
+    "reverse": "with_row_index().sort('index', descending=True)",
+    "tail last": "with_row_index().sort('index', descending=True).limit(n).sort('index')",
     "top_k": "sort(by, descending=True, nulls_last=True).limit(k)",
     "bottom_k": "sort(by, nulls_last=True).limit(k)",
     "height shape": "count() for the rows, and len(columns) for the columns",
@@ -45,16 +49,25 @@ _FOR_DATASETS = {
     "drop_in_place": "drop(name)",
     "vstack extend": "dl.concat([first, second])",
     "merge_sorted": "dl.concat([first, second]).sort(key)",
-    "hstack": "with_row_index() on both, and join(other, on='index')",
+    "hstack": "with_row_index() on both, and join(other, on='index').sort('index')",
     "update": "join(other, on=key, how='left'), and with_columns(pl.coalesce(new, old))",
     "join_where": "join() on the equal keys and then filter(), or join_asof()",
-    "group_by_dynamic": "group_by(pl.col(time).dt.truncate(every)).agg(...)",
+    "group_by_dynamic": (
+        "repartition(by=key).map_batches(fn), or repartition(1) if there is no key, and in fn call "
+        "frame.sort(time).group_by_dynamic(time, group_by=key, ...). If its only option is `every`, "
+        "group_by(key, pl.col(time).dt.truncate(every)).agg(...) gives the same windows in less memory"
+    ),
     "rolling": "with_columns(pl.col(name).rolling_mean_by(time, period).over(key)), or another rolling_*_by",
     "interpolate upsample": _BY_KEY,
     "pivot": "group_by(index).agg(pl.col(values).filter(pl.col(on) == v).first().alias(v) for v in names)",
     "unpivot map_rows": "map_batches(lambda frame: frame.{name}(...))",
-    "to_dummies": "with_columns((pl.col(name) == v).alias(v) for v in values), or dl.Vocabulary",
-    "partition_by": "write_parquet(folder, partition_by=key), or repartition(by=key).map_batches(fn)",
+    "to_dummies": (
+        "with_columns(pl.col(name).eq_missing(v).cast(pl.UInt8).alias(v) for v in values), or dl.Vocabulary"
+    ),
+    "partition_by": (
+        "write_parquet(folder, partition_by=key), or repartition(by=key).map_batches(fn) with "
+        "frame.partition_by(key) in fn"
+    ),
     "cache": "materialize()",
     "lazy clone rechunk shrink_to_fit set_sorted": "the dataset as it is, and leave this call out",
     "collect_batches iter_slices iter_rows sink_batches": "iter_batches()",

@@ -10,7 +10,7 @@ from posixpath import dirname
 from typing import NamedTuple
 
 from drumline.data.io.enclosing import upwards
-from drumline.data.io.receipts import NAMED, Receipt, receipt_at
+from drumline.data.io.receipts import NAMED, Receipt, is_within, receipt_at
 from drumline.data.io.slips import Slip
 from drumline.data.io.storage import File
 from drumline.data.io.written_names import WriteId, marked_by, writes_among, written_by
@@ -40,6 +40,9 @@ def find(
             made[receipt.write] = _Made(receipt.number, file.modified_ns, receipt.write, receipt)
             in_folder[receipt.folder].append(made[receipt.write])
     counts = Counter((dirname(part.path), written_by(part.path)) for part in parts)
+    writes_in = defaultdict[str, list[WriteId | None]](list)
+    for folder, write in counts:
+        writes_in[folder].append(write)
     successors = {(slip.folder, slip.replaced): slip for slip in slips}
     whole = {write for write, missing in writes_among(part.path for part in parts).items() if not missing}
     vouched = {(slip.folder, slip.write) for slip in slips}
@@ -59,10 +62,18 @@ def find(
             if other.number > own.number
         )
 
+    def is_beside_successor(part: File, own: _Made) -> bool:
+        others = (made.get(write) for write in writes_in[dirname(part.path)])
+        return any(e and e.number > own.number and is_within(part.path, e.receipt.folder) for e in others)
+
     found = LateCopies({path for path in markers if marked_by(path) in made}, set())
     for part in parts:
         own = made.get(written_by(part.path))
-        if not own or own.receipt.names_partitions or part.modified_ns >= own.at_ns + LATEST_LANDING_NS:
+        if own and own.receipt.names_partitions:
+            if is_beside_successor(part, own):  # Someone has put it back.
+                found.doubtful.add(part.path)
+            continue
+        if not own or part.modified_ns >= own.at_ns + LATEST_LANDING_NS:
             continue
         place = dirname(part.path), own.write
         if not (slip := successors.get(place)):

@@ -138,7 +138,7 @@ class NdjsonFormat:
             lines = Lines(text.eol)
             first = text.record(lines)
             text.unread(first)
-            named, head = request.keys_in_folder(portion.file), first + text.ahead(lines)
+            named, head = request.keys_in_folder(portion.file), text.ahead(lines) or first
             head = head if lines.eol == b"\n" else head.replace(lines.eol, b"\n")
             spellings = tuple(json_lines.spellings_in(head, request.schema).items())
             keys = tuple(key for key in named if not json_lines.mentions(head, key))

@@ -55,5 +55,6 @@ def check_copies(s3: S3Client, scratch: str) -> None:
         raise
     except S3Error as error:
         raise OSError(
-            f"{error}. A commit needs multipart uploads, and the right s3:AbortMultipartUpload. Nothing was written"
+            f"{error}. A commit needs multipart uploads, and the right s3:AbortMultipartUpload. "
+            "Nothing was written"
         ) from None

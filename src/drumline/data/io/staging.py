@@ -322,9 +322,8 @@ class Staging:
         """Those that a dead or paused process has begun. Their sources are gone, so no more can begin."""
         if self.files.s3:
             targets = {self._path_of(name): f"{self.table}/{target}" for name, target in plan.parts.items()}
-            for_each(
-                partial(abort_copy, self.files.s3, targets), filter(is_note, map(self._path_of, self.names()))
-            )
+            notes = [self._path_of(name) for name in self.names() if is_note(name)]
+            for_each(partial(abort_copy, self.files.s3, targets), notes)
 
     def _delete(self, names: list[str]) -> None:
         for_each(self.files.delete, self.files.delete_together([f"{self.table}/{name}" for name in names]))

@@ -61,8 +61,8 @@ _BY_KEY = (
     "To group or sort by a window or aggregate, make it a column with with_columns first."
 )
 _IN_ORDER = (
-    "Use repartition(by=keys).map_batches(fn), and sort and compute it in fn, which sees all rows of a key. "
-    "For row numbers, use with_row_index()."
+    "Use repartition(by=keys).map_batches(fn). In fn, which sees all rows of several keys, sort them and "
+    "compute it with over(keys). For row numbers, use with_row_index()."
 )
 _OPAQUE = (
     "If the function treats each row alone, use expr.map_batches(fn, is_elementwise=True), "
@@ -75,7 +75,7 @@ _REMEDIES = {
     "Explode": "Use the dataset's explode().",
     "Filter": "Use the dataset's filter().",
     "DropNulls": "Use the dataset's drop_nulls().",
-    "DropNans": "Use the dataset's filter(expr.is_not_nan()).",
+    "DropNans": "Use the dataset's filter(expr.is_not_nan().fill_null(True)).",
     "Unique": "Use the dataset's unique().",
     "Sort": "Use the dataset's sort().",
     "SortBy": "Use the dataset's sort().",
