@@ -168,6 +168,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [A training call is stored](stored-calls.md)
 - [Restarts compare exactly](exact-reruns.md)
 - [Committing a write](commits.md)
+- [Naming partitions, to replace them and to miss them](named-partitions.md)
+- [Copying a file into S3 once at most](single-copies.md)
 - [Receipts, and one ledger of writes](receipts.md)
 - [A write says what it put in each folder](slips.md)
 - [A lost program keeps its queries' work](kept-work.md)

@@ -15,7 +15,9 @@ any lease, so the writer must also show in `/proc`. The error names it, and `ope
 
 It costs one more `open` for each file. Where leases are refused, each task also looks through `/proc`. An idle log that a server keeps open now needs the option.
 
-**Still open.** The kernel does not tell a reader of a writer on another host, in another container or of another user, and a writer that died has closed its half.
+**Later.** Sparing the program let a subshell or an idle pool hide a real writer, since an inherited descriptor looks the same in both. Now every writer counts, and on a local disk so does a refused lease with no writer in `/proc`.
+
+**Still open.** The kernel does not tell a reader of a writer on another host, nor of another user's on a file that the reader does not own, and a writer that died has closed its half.
 Waiting for a file to stop growing would only be a guess at the writer's pace. A table's log may lie anywhere.
 
-**Test.** `tests/data/test_open_writers.py`. The first two tests of `tests/data/test_unnoticed_damage.py` are expected failures.
+**Test.** `tests/data/test_open_writers.py`. The test of a log that lies elsewhere, in `tests/data/test_unnoticed_damage.py`, is an expected failure.

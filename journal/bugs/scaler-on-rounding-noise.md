@@ -18,3 +18,5 @@ Noise that was multiplied or divided afterwards has all its digits. Two more tes
 scikit-learn's `StandardScaler` gives the same numbers. It is an expected failure in `tests/data/test_open_bugs.py`.
 
 **Test.** `tests/data/test_encoders.py`: `test_a_scaler_refuses_what_may_be_rounding_noise_around_zero`.
+
+**Later.** Noise that was multiplied or divided has all its digits, so counting them missed it. Now every float column whose values are all below 2^-10 is refused, and the second pass is gone.

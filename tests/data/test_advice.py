@@ -16,7 +16,7 @@ import drumline as dl
 from drumline.data import advice
 from drumline.data.logical import expressions
 
-pytestmark = pytest.mark.usefixtures("connected")
+pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.filterwarnings("ignore:`is_in`")]
 
 HOURS = [0, 1, 1, 5, 26, 27, 30, 51, 52, 99, 100, 125]
 FRAME = pl.DataFrame(
@@ -152,9 +152,9 @@ EXPRESSIONS = {
     "in order": (f"(rows.select({Y}.reverse()), rows.with_columns({Y}.reverse().over(keys)))[1]{ANY_ORDER}", f"rows.«repartition(by=keys).map_batches(»lambda f: f.sort(time).with_columns({Y}.reverse().«over(keys)»)){ANY_ORDER}"),
     "is_in": (f"{FINITE}.filter({Y}.is_in(pl.col('z'))).sort(by)", f"{FINITE}.«join(»{FINITE}.select(y='z'), on=by, «how='semi'»).sort(by)"),
     "mapping": (f"rows.select(key, {Y}.over(key, mapping_strategy='join')).unique().sort(key)", "rows.«group_by(keys).agg(»by).sort(key)"),
-    "nested over": (f"rows.select({Y}.max().over(time).sum().over(key))", f"rows.«with_columns»({Y}.max().over(time)).select({Y}.sum().over(key))"),
+    "nested over": (f"rows.select({Y}.max().over(time, key).cum_sum().over(key))", f"rows.«with_columns»({Y}.max().over(time, key)).select({Y}.cum_sum().over(key))"),
     "constant": ("rows.select(name=1).limit(1)", "rows.«with_columns(name=»1«).select('name')».limit(1)"),
-    "format": ("rows.select(pl.col(time).dt.to_string('%F').str.to_date())", "rows.select(pl.col(time).dt.to_string('%F').str.to_date(«format=»'%F'))"),
+    "format": ("rows.select(pl.col(time).dt.to_string('%F').str.to_date(strict=False))", "rows.select(pl.col(time).dt.to_string('%F').str.to_date(«format=»'%F', strict=False))"),
     "maintain_order": ("rows.unique(key, keep='first', maintain_order=True)", "rows.«with_row_index()».unique(key, keep='first').«sort(»'index')" + NO_INDEX),
     "too many": ("rows.limit(99) if isinstance(rows, pl.DataFrame) else rows.sample(99, seed=1).collect()", "rows.«limit(»99)"),
 }  # fmt: skip

@@ -143,7 +143,9 @@ def test_nights_without_rows_leave_a_table_that_all_libraries_read(tmp_path):
     for night, days in enumerate([none, [1], none]):
         table.write(days, partitions={"day": [night]})
     frames = [table.rows().collect(), pl.read_parquet(tmp_path), pd.read_parquet(tmp_path)]
-    assert [each.shape for each in [*frames, duckdb.sql(f"from '{tmp_path}/*/*'").pl()]] == [(1, 2)] * 4
+    assert [each.shape for each in [*frames, duckdb.sql(f"from read_parquet('{tmp_path}/*/*')").pl()]] == [
+        (1, 2)
+    ] * 4
 
 
 def test_a_partition_is_rewritten_from_its_own_rows(table):

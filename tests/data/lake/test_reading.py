@@ -15,6 +15,8 @@ from polars.testing import assert_frame_equal
 from pyiceberg.io.pyarrow import StatsAggregator
 
 import drumline as dl
+from drumline.data.lake import delta
+from drumline.data.lake.columns import positions
 from tests.data.lake import tables
 from tests.data.lake.test_in_s3 import read_delta_apart
 from tests.data.reading import read
@@ -243,3 +245,13 @@ def test_an_iceberg_time_is_not_pruned_by_a_bound_that_was_cut_to_milliseconds(t
     frame = pl.DataFrame({"id": 0, "at": (at := dt.datetime(2027, 1, 1, 0, 0, 0, 1999))})
     (table := tables.iceberg_table(tmp_path, frame)).append(frame.to_arrow())
     check(dl.read_iceberg(table), frame, [pl.col("at") == at, pl.col("at") >= at])
+
+
+def test_a_file_without_field_ids_is_refused_in_deltas_id_mode():
+    notes = {"delta.columnMapping.id": "1", "delta.columnMapping.physicalName": "col-1"}
+    field, stored = pa.field("n", pa.int64(), metadata=notes), pa.field("col-1", pa.int64())
+    assert list(positions([delta._column_of("name", field)], [stored])) == [0]
+    by_id = [delta._column_of("id", field)]
+    assert list(positions(by_id, [stored.with_metadata({"PARQUET:field_id": "1"})])) == [0]
+    with pytest.raises(ValueError, match="no field ids"):
+        list(positions(by_id, [stored]))
