@@ -16,6 +16,7 @@ from drumline.data.io import staging
 from drumline.data.io.destination import Destination
 from drumline.data.io.listing import Listing
 from drumline.data.io.local import LocalStorage
+from drumline.data.io.named_partitions import NamedPartitions
 from drumline.data.io.s3_client import S3Client
 from drumline.data.io.s3_errors import BadKeysError, NotFoundError
 from drumline.data.io.written_names import WriteId, tag_in
@@ -37,8 +38,8 @@ class Table:
         self.name, self.options = name, options
         self.folder = Folder(name, options)
 
-    def begin(self, tag, overwrite=True, name=None):
-        publish.prepare(CURRENT, folder := Folder(name or self.name, self.options), overwrite)
+    def begin(self, tag, overwrite=True, name=None, named=None):
+        publish.prepare(CURRENT, folder := Folder(name or self.name, self.options, named=named), overwrite)
         write = publish.Write(folder, WriteId(tag, 0), overwrite)
         write.begin()
         for day in DAYS[tag]:
@@ -68,6 +69,10 @@ class Table:
 
     def read(self, below=""):
         return [tag_in(file.path) for file in Listing(self.name + below, True, self.options).files()[0]]
+
+    def losses(self):
+        listing = Listing(self.name, True, self.options)
+        return listing.losses_at(listing.pin())
 
     def check_no_mixture_shows(self):
         for below in "/", "/day=1/":
@@ -161,6 +166,21 @@ def test_a_writer_stops_at_each_step(new_table, monkeypatch, is_killed, is_read)
         assert list(map(tag_in, table.raw())) == ["c0"] * 2
     assert step > 20 and writer.result
     assert table.read() == ["b0"] * 2 and not table.folder.stagings()
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
+def test_a_writer_of_named_partitions_stops_at_each_step(new_table, monkeypatch, is_killed):
+    writer, named = Interruption(monkeypatch), NamedPartitions.listed("write_parquet", {"day": [1, 2]})
+    for step in itertools.count():
+        table = new_table()
+        write = table.begin("b0", named=named)
+        if not writer.start(lambda: table.end(write, "b0"), step):  # noqa: B023
+            break
+        assert table.read() in (["a0", "a0"], ["a0", "b0", "b0"]) and not table.losses()
+        assert table.write("c0")
+        writer.wake(only_to_die=is_killed)
+        assert list(map(tag_in, table.raw())) == ["c0"] * 2 and not table.losses()
+    assert step > 20 and table.read() == ["a0", "b0", "b0"] and not table.losses()
 
 
 def test_of_two_writers_that_overlap_exactly_one_commits(new_table, monkeypatch):

@@ -161,7 +161,8 @@ class CsvFormat:
                 return dict.fromkeys(layout.names, pl.Null())
             found: dict[str, dict[Any, Example]] = {name: {} for name in layout.names}
             rows = TRUSTED_ROWS if self.sampled_rows == 0 else self.sampled_rows
-            if doubt := advice.on_header(_named(layout.names) or layout.names, layout.syntax, self.stated):
+            stated = (*self.stated, "separator") if {*self.header.wanted} & {*layout.names} else self.stated
+            if doubt := advice.on_header(_named(layout.names) or layout.names, layout.syntax, stated):
                 raise RecordError(offset, doubt)
             for index, (start, data) in enumerate(sample(text, layout.syntax, file, rows)):
                 with errors_from(start):
