@@ -214,11 +214,11 @@ def test_a_json_null_is_not_filled_from_a_key_in_another_case(tmp_path):
     assert read(dl.read_ndjson(path, schema={"id": pl.String}))["id"].to_list() == ["r1", None]
 
 
-def test_semicolons_separate_columns_unless_an_option_says_otherwise(tmp_path):
+def test_semicolons_separate_columns_unless_an_option_says_otherwise(connected, tmp_path):
     (rows := pl.DataFrame({"a;b": ["1;2", "3;4"]})).write_csv(path := tmp_path / "a.csv")
     assert read(dl.read_csv(path)).to_dict(as_series=False) == {"a": [1, 3], "b": [2, 4]}
     for options in {"separator": ","}, {"schema": rows.schema}, {"columns": ["a;b"]}:
-        assert read(dl.read_csv(path, **options)).equals(rows)
+        assert dl.read_csv(path, **options).collect().equals(rows)
 
 
 def test_json_arrays_of_other_lengths_are_bad_values(tmp_path):
