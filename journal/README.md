@@ -157,8 +157,10 @@ Each entry records one design decision: the problem, the options with their figu
 ## Trainers and models
 
 - [PyTorch: equal models, and the weights of gradients](pytorch.md)
+- [Accumulated batches are weighed at the loss](weights-at-the-loss.md)
 - [DistributedDataParallel and Lightning on a gang](trainers.md)
 - [Boosted trees on a gang](boosting.md)
+- [Which module is saved, and who made a matrix](stated-models-and-matrices.md)
 - [Sharded tables](tables.md)
 - [Warm starts and encoders](warm-starts.md)
 

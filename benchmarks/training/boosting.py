@@ -32,10 +32,10 @@ def boost(library, rounds, x, y, gang=None):
     if library == "xgboost":
         if gang:
             drumline.xgboost.connect(gang)
-        train = partial(drumline.xgboost.train, gang) if gang else xgb.train
+        train = partial(drumline.xgboost.train, gang, row_by_row=True) if gang else xgb.train
         predict = train(PARAMS[library], xgb.QuantileDMatrix(x, y), rounds).inplace_predict
     else:
-        train = partial(drumline.lightgbm.train, gang) if gang else lgb.train
+        train = partial(drumline.lightgbm.train, gang, row_by_row=True) if gang else lgb.train
         predict = train(PARAMS[library], lgb.Dataset(x, y), rounds).predict
     return time.perf_counter() - began, np.sqrt(np.mean((predict(x[:20_000]) - y[:20_000]) ** 2))
 

@@ -25,24 +25,18 @@ def trips(count: int) -> dl.Dataset:
 
 
 def with_xgboost(gang: dl.Gang, rounds: int) -> np.ndarray:
-    import xgboost as xgb
-
-    rows, held = gang.share(), gang.share("validation")
-    dl.xgboost.connect(gang)
-    matrix = xgb.QuantileDMatrix(rows["x"], rows["minutes"])
-    evals = [(xgb.QuantileDMatrix(held["x"], held["minutes"], ref=matrix), "held")]
+    matrix = dl.xgboost.matrix(gang, "x", "minutes")
+    held = dl.xgboost.matrix(gang, "x", "minutes", share="validation", ref=matrix)
     params = {"eta": 0.1, "subsample": 0.8, "eval_metric": "mae"}
-    return dl.xgboost.train(gang, params, matrix, rounds, evals=evals).inplace_predict(held["x"])
+    return dl.xgboost.train(gang, params, matrix, rounds, evals=[(held, "held")]).predict(held)
 
 
 def with_lightgbm(gang: dl.Gang, rounds: int) -> np.ndarray:
-    import lightgbm as lgb
-
-    rows, held = gang.share(), gang.share("validation")
-    training, validation = (lgb.Dataset(each["x"], each["minutes"]) for each in (rows, held))
+    training = dl.lightgbm.dataset(gang, "x", "minutes")
+    validation = dl.lightgbm.dataset(gang, "x", "minutes", share="validation")
     params = {"bagging_fraction": 0.8, "bagging_freq": 1, "metric": "l1"}
     booster = dl.lightgbm.train(gang, params, training, rounds, valid_sets=[validation], valid_names=["held"])
-    return booster.predict(held["x"])
+    return booster.predict(gang.share("validation")["x"])
 
 
 def main() -> None:

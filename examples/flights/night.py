@@ -20,7 +20,6 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-import xgboost as xgb
 
 import drumline as dl
 import drumline.xgboost
@@ -83,10 +82,8 @@ def train(
 ) -> dl.Result:
     def fit(gang: dl.Gang) -> None:
         gang.track(**encoders)
-        share, held = gang.share(), gang.share("validation")
-        drumline.xgboost.connect(gang)
-        matrix = xgb.QuantileDMatrix(share["x"], share["arr_delay"])
-        evals = [(xgb.QuantileDMatrix(held["x"], held["arr_delay"], ref=matrix), "held")]
+        matrix = drumline.xgboost.matrix(gang, "x", "arr_delay")
+        evals = [(drumline.xgboost.matrix(gang, "x", "arr_delay", share="validation", ref=matrix), "held")]
         drumline.xgboost.train(gang, PARAMS, matrix, rounds, evals=evals)
 
     arrived = rows.filter(pl.col("arr_delay").is_not_null())

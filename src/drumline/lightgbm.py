@@ -10,6 +10,7 @@ import numpy as np
 from lightgbm.basic import _InnerPredictor
 
 from drumline.boosting import lightgbm_rows
+from drumline.boosting.columns import ShareName, note_made, read_columns, refuse_own
 from drumline.boosting.lightgbm_metrics import Evaluation
 from drumline.boosting.lightgbm_network import connect, disconnect
 from drumline.boosting.lightgbm_settings import boosting_of, by_main_name, is_on, objective_of, settle
@@ -19,7 +20,7 @@ from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopp
 from drumline.errors import ResumeError
 from drumline.training.api import Checkpoint, Gang
 
-__all__ = ["load_booster", "train"]
+__all__ = ["dataset", "load_booster", "train"]
 
 # With any other value for one of these, LightGBM has state that a model does not hold and no seed resets.
 CONTINUABLE = {
@@ -42,6 +43,25 @@ NOT_OF_TREES = (
 )
 
 
+def dataset(
+    gang: Gang,
+    features: str | Sequence[str],
+    label: str,
+    *,
+    weight: str | None = None,
+    share: ShareName = "data",
+    categorical_feature: Sequence[int] | None = None,
+) -> lgb.Dataset:
+    """This rank's rows, from the named columns. `categorical_feature` lists places among the features."""
+    columns = read_columns(gang, share, features, label, weight)
+    categorical: Any = "auto" if categorical_feature is None else list(categorical_feature)
+    made = lgb.Dataset(
+        columns.features, columns.label, weight=columns.weight, categorical_feature=categorical
+    )
+    note_made(gang, made, columns, lightgbm_rows.digest_of_fields)
+    return made
+
+
 def train(
     gang: Gang,
     params: Mapping[str, Any],
@@ -52,11 +72,15 @@ def train(
     valid_names: Sequence[str] | None = None,
     feval: Callback = None,
     early_stopping_rounds: int | None = None,
+    row_by_row: bool = False,
 ) -> lgb.Booster:
     """As `lightgbm.train`, over all ranks' rows. Call it once, on every rank, in place of `gang.epochs`.
 
     It tracks the model as "booster", and reports each metric as "NAME-METRIC". After a restart it goes on
     from the saved round. Every rank gets the same model, which under early stopping ends at the best round.
+
+    With several workers, a matrix or an objective of your own needs `row_by_row`, which says that no row's
+    numbers depend on the rank's other rows.
     """
     if any(each._handle is not None for each in (train_set, *valid_sets)):
         raise ValueError(
@@ -75,6 +99,8 @@ def train(
     shared = {name: value for name, value in settled.items() if name not in OWN_TO_A_RANK}
     shared |= {"valid_sets": list(names), "having an init_score": train_set.init_score is None}
     require_same(gang, shared, SAME_VALUE)
+    if not row_by_row:
+        refuse_own(gang, [train_set, *valid_sets], objective is not None, "drumline.lightgbm.dataset")
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
     of_trees = {name: value for name, value in settled.items() if name not in NOT_OF_TREES}
     min_delta = float(settled.get("early_stopping_min_delta", 0))

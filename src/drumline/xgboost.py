@@ -14,6 +14,7 @@ from xgboost.tracker import RabitTracker
 from xxhash import xxh3_64_digest
 
 from drumline.boosting import xgboost_settings
+from drumline.boosting.columns import ShareName, made_sums, note_made, read_columns, refuse_own
 from drumline.boosting.own_codes import check_features
 from drumline.boosting.own_metrics import OwnMetrics, Share, joined
 from drumline.boosting.ranks import (
@@ -24,12 +25,12 @@ from drumline.boosting.ranks import (
     count_rows,
     require_same,
 )
-from drumline.boosting.rounds import Callback, Saved, Score, boost, refuse_stopping_dart
+from drumline.boosting.rounds import Bins, Callback, Saved, Score, boost, refuse_stopping_dart
 from drumline.boosting.tunnel import Tunnel, address_of
 from drumline.errors import ResumeError
 from drumline.training.api import Checkpoint, Gang
 
-__all__ = ["connect", "load_booster", "train"]
+__all__ = ["connect", "load_booster", "matrix", "train"]
 
 NEVER_S = 20 * 24 * 3600  # XGBoost's own time limit. `step_timeout` decides when a rank is hung.
 MOST_COPIED_BINS = 10_000_000  # Each takes 16 bytes meanwhile.
@@ -73,6 +74,42 @@ def _disconnect(gang: Gang) -> None:
     _connect.cache_clear()
 
 
+def matrix(
+    gang: Gang,
+    features: str | Sequence[str],
+    label: str,
+    *,
+    weight: str | None = None,
+    share: ShareName = "data",
+    ref: xgb.DMatrix | None = None,
+    max_bin: int | None = None,
+    feature_types: Sequence[str] | None = None,
+) -> xgb.QuantileDMatrix:
+    """This rank's rows, from the named columns. Call it on every rank, since all choose the bins together.
+
+    A matrix to evaluate on takes the training matrix as `ref`, and with it the other two options.
+    """
+    columns = read_columns(gang, share, features, label, weight)
+    if ref is not None:
+        max_bin, feature_types = max_bin or vars(ref).get("max_bin"), feature_types or ref.feature_types
+    connect(gang)
+    made = xgb.QuantileDMatrix(
+        columns.features,
+        columns.label,
+        weight=columns.weight,
+        ref=ref,
+        max_bin=max_bin,
+        feature_types=feature_types,
+        enable_categorical=feature_types is not None,
+    )
+    note_made(gang, made, columns, _digest_of_fields)
+    return made
+
+
+def _digest_of_fields(rows: xgb.DMatrix) -> list[bytes]:
+    return [xxh3_64_digest(rows.get_float_info(name).tobytes()) for name in FIELDS]
+
+
 def train(
     gang: Gang,
     params: Mapping[str, Any],
@@ -84,11 +121,15 @@ def train(
     custom_metric: Callback = None,
     maximize: bool | None = None,
     early_stopping_rounds: int | None = None,
+    row_by_row: bool = False,
 ) -> xgb.Booster:
     """As `xgboost.train`, over all ranks' rows. Call it once, on every rank, in place of `gang.epochs`.
 
     It tracks the model as "booster", and reports each metric as "NAME-METRIC". After a restart it goes on
     from the saved round. Every rank gets the same model, which under early stopping ends at the best round.
+
+    With several workers, a matrix or an objective of your own needs `row_by_row`, which says that no row's
+    numbers depend on the rank's other rows.
     """
     params = {name: value for name, value in params.items() if value is not None}
     matrices = [dtrain, *(matrix for matrix, _ in evals)]
@@ -100,6 +141,8 @@ def train(
         refuse_stopping_dart(early_stopping_rounds)
     shared = {name: value for name, value in params.items() if name not in OWN_TO_A_RANK}
     require_same(gang, shared | {"evals": [name for _, name in evals], "maximize": maximize}, SAME_VALUE)
+    if not row_by_row:
+        refuse_own(gang, matrices, obj is not None, "drumline.xgboost.matrix")
     connect(gang)
     _check_matrices(gang, dtrain, evals)
     trainer = _XGBoostTrainer(gang, params, dtrain, evals, maximize, early_stopping_rounds is not None)
@@ -127,7 +170,8 @@ def _check_matrices(gang: Gang, dtrain: xgb.DMatrix, evals: Sequence[tuple[xgb.D
         advice = "call drumline.xgboost.connect(gang) before making a QuantileDMatrix"
         require_same(gang, {"their bins": [each.tobytes() for each in dtrain.get_quantile_cut()]}, advice)
     count_rows(gang, dtrain.num_row(), "dtrain")
-    check_features(gang, dtrain.num_row(), partial(_rows_at, dtrain), dtrain.get_label())
+    if made_sums(dtrain) is None:
+        check_features(gang, dtrain.num_row(), partial(_rows_at, dtrain), dtrain.get_label())
     for matrix, name in evals:
         if isinstance(matrix, xgb.QuantileDMatrix) and matrix is not dtrain and matrix.ref is None:
             raise ValueError(f"make the QuantileDMatrix of {name} with ref=dtrain, or its scores are wrong")
@@ -289,7 +333,9 @@ class _XGBoostTrainer:
 
     def training_sums(self) -> dict[str, np.ndarray]:
         matrix, features = self._dtrain, np.zeros(self._dtrain.num_col(), np.uint32)
-        if isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+        if (made := made_sums(matrix)) is not None:
+            features = made
+        elif isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
             starts, cuts = matrix.get_quantile_cut()  # Only each feature's last is the same for any workers.
             features += column_sums(cuts[starts[1:] - 1][None]) * (self._gang.rank == 0)
         else:
@@ -298,16 +344,20 @@ class _XGBoostTrainer:
         labels, weights = column_sums(matrix.get_label().ravel()), column_sums(matrix.get_weight())
         return {"features": features, "labels": labels, "weights": weights}
 
-    def binned(self) -> tuple[bytes, bytes] | None:
+    def binned(self) -> Bins | None:
         if not isinstance(matrix := self._dtrain, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
             return None
+        if made_sums(matrix) is not None:
+            return None
         parts = list(matrix.get_quantile_cut())
-        if _can_copy_bins(matrix) and self.rows:
+        if (is_whole := _can_copy_bins(matrix)) and self.rows:
             bins = matrix.get_data()
             parts += bins.indptr, bins.indices, bins.data
         binning = f"{xgb.__version__} {self._params.get('max_bin') or 256}"  # Each changes the bins.
         order = binning.encode() + matrix.get_label().tobytes()
-        return xxh3_64_digest(order), b"".join(xxh3_64_digest(each.tobytes()) for each in parts)
+        return Bins(
+            xxh3_64_digest(order), b"".join(xxh3_64_digest(each.tobytes()) for each in parts), is_whole
+        )
 
     def predictions(self) -> np.ndarray:
         return np.asarray(self._booster.predict(self._dtrain, output_margin=True))

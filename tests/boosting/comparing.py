@@ -58,14 +58,16 @@ def train_with(library, gang, params, rounds, training, sets, patience=None, **m
     if library == "xgboost":
         more |= {"evals": [(rows, name) for name, rows in sets.items()], "early_stopping_rounds": patience}
         if gang:
-            return dl.xgboost.train(gang, params, training, rounds, **more)
+            return dl.xgboost.train(gang, params, training, rounds, row_by_row=True, **more)
         more |= {"evals_result": (history := {}), "verbose_eval": False}
         booster = xgb.train({"nthread": 1} | params, training, rounds, **more)
         booster = booster[: booster.best_iteration + 1] if patience else booster
     else:
         more |= {"valid_sets": list(sets.values()), "valid_names": list(sets)}
         if gang:
-            return dl.lightgbm.train(gang, params, training, rounds, early_stopping_rounds=patience, **more)
+            return dl.lightgbm.train(
+                gang, params, training, rounds, row_by_row=True, early_stopping_rounds=patience, **more
+            )
         own = {"verbosity": -1, "num_threads": 1, "early_stopping_round": patience}
         callbacks = [lgb.record_evaluation(history := {})]
         booster = lgb.train(own | params, training, rounds, callbacks=callbacks, **more)

@@ -56,7 +56,7 @@ def interfere(gang, options):
 
 
 def fit(gang, options):
-    rows, held_out, steps = gang.share(), gang.share("validation"), []
+    steps = []
 
     def metric(predictions, matrix):
         steps.append(gang.step)
@@ -65,28 +65,23 @@ def fit(gang, options):
         return "own", float(np.abs(predictions - matrix.get_label()).mean())
 
     if options["library"] == "xgboost":
-        import xgboost as xgb
-
-        dl.xgboost.connect(gang)
-        training = xgb.QuantileDMatrix(rows["x"], rows["y"])
+        training = dl.xgboost.matrix(gang, "x", "y")
         booster = dl.xgboost.train(
             gang,
             options["params"],
             training,
             options["rounds"],
-            evals=[(xgb.QuantileDMatrix(held_out["x"], held_out["y"], ref=training), "held")],
+            evals=[(dl.xgboost.matrix(gang, "x", "y", share="validation", ref=training), "held")],
             custom_metric=metric,
             early_stopping_rounds=options["patience"],
         )
     else:
-        import lightgbm as lgb
-
         booster = dl.lightgbm.train(
             gang,
             options["params"],
-            lgb.Dataset(rows["x"], rows["y"], categorical_feature=[5]),
+            dl.lightgbm.dataset(gang, "x", "y", categorical_feature=[5]),
             options["rounds"],
-            valid_sets=[lgb.Dataset(held_out["x"], held_out["y"], categorical_feature=[5])],
+            valid_sets=[dl.lightgbm.dataset(gang, "x", "y", share="validation", categorical_feature=[5])],
             valid_names=["held"],
             feval=lambda *arguments: (*metric(*arguments), False),
             early_stopping_rounds=options["patience"],

@@ -34,7 +34,7 @@ def test_a_ranks_own_model_is_the_same_before_and_after(library, ranks):
 def test_xgboost_can_connect_again_to_score_all_ranks_rows():
     def fit(gang):
         ids = 1.0 * gang.share()["id"]
-        booster = dl.xgboost.train(gang, {}, matrix := xgb.DMatrix(ids[:, None], ids), 2)
+        booster = dl.xgboost.train(gang, {}, matrix := xgb.DMatrix(ids[:, None], ids), 2, row_by_row=True)
         own = booster.eval(matrix)
         dl.xgboost.connect(gang)
         return own, booster.eval(matrix)
@@ -76,6 +76,6 @@ def test_the_booster_has_the_librarys_best_round_and_score(library, patience):
 def test_xgboosts_booster_keeps_its_metrics():
     def fit(gang):
         rows = xgb.DMatrix(*table("training")[:2])
-        return dl.xgboost.train(gang, {"eval_metric": ["mae", "mphe"]}, rows, 2).eval(rows)
+        return dl.xgboost.train(gang, {"eval_metric": ["mae", "mphe"]}, rows, 2, row_by_row=True).eval(rows)
 
     assert re.findall(r"eval-(\w+)", dl.train(fit, workers=1).values[0]) == ["mae", "mphe"]

@@ -128,7 +128,7 @@ def test_a_gang_of_another_size_goes_on_with_the_model(connected, library):
 def test_bins_that_differ_between_ranks_are_refused(connected):
     def fit(gang):
         ids = gang.share()["id"]
-        dl.xgboost.train(gang, {}, xgb.QuantileDMatrix(ids[:, None], ids))
+        dl.xgboost.train(gang, {}, xgb.QuantileDMatrix(ids[:, None], ids), row_by_row=True)
 
     with pytest.raises(dl.TaskError, match=r"call drumline\.xgboost\.connect"):
         dl.train(fit, dl.range(100), workers=2)
@@ -140,9 +140,13 @@ def test_ranking_on_several_ranks_is_refused(connected, library):
         x = gang.share()["id"][:, None] / 1
         labels, group = x[:, 0] % 2, [len(x)]
         if library == "xgboost":
-            dl.xgboost.train(gang, {"objective": "rank:ndcg"}, xgb.DMatrix(x, labels, group=group), 1)
+            dl.xgboost.train(
+                gang, {"objective": "rank:ndcg"}, xgb.DMatrix(x, labels, group=group), 1, row_by_row=True
+            )
         else:
-            dl.lightgbm.train(gang, {"objective": "lambdarank"}, lgb.Dataset(x, labels, group=group), 1)
+            dl.lightgbm.train(
+                gang, {"objective": "lambdarank"}, lgb.Dataset(x, labels, group=group), 1, row_by_row=True
+            )
 
     with pytest.raises(dl.TaskError, match="ranking needs workers=1"):
         dl.train(fit, dl.range(100), workers=2)
@@ -155,7 +159,9 @@ def test_lightgbm_reports_the_weighted_errors_of_all_rows(connected):
         y, weights = x[:, 0] * (1 + 9 * gang.rank), np.full(len(x), 1.0 + 3 * gang.rank)
         rows = lgb.Dataset(x, y, weight=weights)
         params = {"metric": ["rmse", "l1"]}
-        booster = dl.lightgbm.train(gang, params, rows, 2, valid_sets=[rows], valid_names=["all"])
+        booster = dl.lightgbm.train(
+            gang, params, rows, 2, row_by_row=True, valid_sets=[rows], valid_names=["all"]
+        )
         return np.array([booster.predict(x) - y, weights])
 
     result = dl.train(fit, dl.range(200), workers=2)
@@ -189,8 +195,10 @@ def test_metrics_that_are_no_means_are_those_of_all_rows(connected, library, par
     def fit(gang):
         training, held = matrix(*rows_of(gang.rank)), matrix(*rows_of(gang.rank))
         if library == "lightgbm":
-            return dl.lightgbm.train(gang, params, training, 3, valid_sets=[held], valid_names=["held"])
-        return dl.xgboost.train(gang, params, training, 3, evals=[(held, "held")])
+            return dl.lightgbm.train(
+                gang, params, training, 3, row_by_row=True, valid_sets=[held], valid_names=["held"]
+            )
+        return dl.xgboost.train(gang, params, training, 3, row_by_row=True, evals=[(held, "held")])
 
     result = dl.train(fit, workers=2)
     x, y, weights = map(np.concatenate, zip(rows_of(0), rows_of(1), strict=True))

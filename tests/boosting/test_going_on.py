@@ -21,7 +21,9 @@ def test_xgboosts_best_model_keeps_its_categories():
         share = gang.share()
         frame = pd.DataFrame({"route": pd.Categorical(share["route"], categories=list("0123456789"))})
         matrix = xgb.DMatrix(frame, share["y"], enable_categorical=True)
-        return drumline.xgboost.train(gang, {}, matrix, 90, evals=[(matrix, "all")], early_stopping_rounds=2)
+        return drumline.xgboost.train(
+            gang, {}, matrix, 90, row_by_row=True, evals=[(matrix, "all")], early_stopping_rounds=2
+        )
 
     routes = dl.range(1000).select(route=(pl.col("id") % 10).cast(pl.String), y=pl.col("id") % 10 * 10)
     returned = dl.train(fit, routes, workers=2, name="routes").values[0]
@@ -43,7 +45,9 @@ def with_lightgbm(name, rounds, params, resume=True, weight=1, crashes_at=None, 
 
         share = gang.share()
         own = {"objective": objective, "verbosity": -1}
-        return drumline.lightgbm.train(gang, own | params, lgb.Dataset(share["x"], share["y"]), rounds)
+        return drumline.lightgbm.train(
+            gang, own | params, lgb.Dataset(share["x"], share["y"]), rounds, row_by_row=True
+        )
 
     return dl.train(
         fit, rows(), workers=2, name=name, resume=resume, changed=changed, checkpoint_every=4
@@ -80,7 +84,9 @@ def test_a_best_score_on_other_rows_does_not_stop_a_resumed_run(library):
         make = module.DMatrix if library == "xgboost" else module.Dataset
         own, held = (make(each["x"], each["y"]) for each in (gang.share(), gang.share("validation")))
         sets = {"evals": [(held, "held")]} if library == "xgboost" else {"valid_sets": [held]}
-        ours.train(gang, {"eta": 0.05, "verbosity": 0}, own, rounds, early_stopping_rounds=3, **sets)
+        ours.train(
+            gang, {"eta": 0.05, "verbosity": 0}, own, rounds, row_by_row=True, early_stopping_rounds=3, **sets
+        )
 
     options = {"workers": 2, "name": library}
     easy = rows().filter(pl.col("y").is_between(20, 30))
@@ -95,7 +101,9 @@ def test_xgboost_adds_no_trees_under_other_codes():
     def night(routes, **options):
         def fit(gang):
             frame = pd.DataFrame({"route": pd.Categorical(list("aéc") * 20, categories=list(routes))})
-            drumline.xgboost.train(gang, {}, xgb.DMatrix(frame, [1, 2, 3] * 20, enable_categorical=True), 2)
+            drumline.xgboost.train(
+                gang, {}, xgb.DMatrix(frame, [1, 2, 3] * 20, enable_categorical=True), 2, row_by_row=True
+            )
 
         dl.train(fit, workers=2, name="coded", **options)
 

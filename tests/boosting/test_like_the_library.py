@@ -112,7 +112,7 @@ def test_a_warm_start_keeps_the_codes_of_the_earlier_categories(workers):
             rows = lgb.Dataset(
                 pd.DataFrame({"stop": pd.Categorical(stops * 99)}), [waits[s] for s in stops * 99]
             )
-            return dl.lightgbm.train(gang, {"learning_rate": 0.5}, rows, 15)
+            return dl.lightgbm.train(gang, {"learning_rate": 0.5}, rows, 15, row_by_row=True)
 
         return fit
 

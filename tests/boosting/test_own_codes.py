@@ -113,8 +113,9 @@ def test_a_resume_must_name_other_features_or_labels(kind):
         run(3, ("hour", "km"))
     with pytest.raises(dl.ResumeError, match=r"changed=\['labels'\]"):
         run(3, unit=60)
-    assert run(3, workers=1, changed=["workers"]) == 3
-    assert run(4, unit=60, workers=1, changed=["labels"]) == 4
+    unknown = ["features"] * (kind == "quantile")  # Its bins cannot be compared then.
+    assert run(3, workers=1, changed=["workers", *unknown]) == 3
+    assert run(4, unit=60, workers=1, changed=["labels", *unknown]) == 4
 
 
 def test_a_numpy_matrix_is_compared_like_an_array():
@@ -138,17 +139,18 @@ def test_lightgbm_takes_an_arrow_tables_large_integers(start):
     train("lightgbm", lambda rows: pa.table({"time": pa.array(rows["id"] + start, mask=rows["id"] == 7)}))
 
 
-OTHER_BINS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bins depend on the workers")
-
-
-@pytest.mark.parametrize(("first", "later"), [(1, 1), (2, 2), pytest.param(2, 1, marks=OTHER_BINS)])
+@pytest.mark.parametrize(("first", "later"), [(1, 1), (2, 2), (2, 1)])
 def test_a_resume_notices_any_edit_of_a_quantile_matrix(first, later):
     def run(rounds, remainder, *changed):
         def fit(gang):
             ids = gang.share()["id"]
             dl.xgboost.connect(gang)
             dl.xgboost.train(
-                gang, {}, xgb.QuantileDMatrix(1.0 * (ids[:, None] % 2 == remainder), ids), rounds
+                gang,
+                {},
+                xgb.QuantileDMatrix(1.0 * (ids[:, None] % 2 == remainder), ids),
+                rounds,
+                row_by_row=True,
             )
 
         resume = {"workers": later, "resume": True, "changed": [*changed, *["workers"] * (first != later)]}
@@ -158,17 +160,24 @@ def test_a_resume_notices_any_edit_of_a_quantile_matrix(first, later):
     run(1, 0)
     with pytest.raises(dl.ResumeError, match="features"):
         run(2, 1)
-    assert (run(2, 0), run(3, 1, "features"), run(4, 1)) == (2, 3, 4)
+    assert first != later or run(2, 0) == 2
+    assert (run(3, 1, "features"), run(4, 1)) == (3, 4)
 
 
-def test_another_max_bin_is_no_edit_of_the_features():
+@pytest.mark.parametrize("cause", ["max_bin", "size"])
+def test_a_resume_whose_bins_cannot_be_compared_must_name_the_features(cause):
     def run(rounds, bins, **options):
         def fit(gang):
             ids = gang.share()["id"]
             dl.xgboost.connect(gang)
+            dl.xgboost.MOST_COPIED_BINS = 10 if cause == "size" else 1000
             matrix = xgb.QuantileDMatrix(1.0 * ids[:, None], ids, max_bin=bins)
-            dl.xgboost.train(gang, {"max_bin": bins}, matrix, rounds)
+            dl.xgboost.train(gang, {"max_bin": bins}, matrix, rounds, row_by_row=True)
 
-        return dl.train(fit, dl.range(100), workers=2, name="bins", **options).steps
+        return dl.train(fit, dl.range(100), workers=2, name=f"bins-{cause}", **options).steps
 
-    assert (run(1, 256), run(2, 16, resume=True, changed=["max_bin"])) == (1, 2)
+    run(1, 256)
+    bins, named = (16, ["max_bin"]) if cause == "max_bin" else (256, [])
+    with pytest.raises(dl.ResumeError, match="features"):
+        run(2, bins, resume=True, changed=named)
+    assert run(2, bins, resume=True, changed=[*named, "features"]) == 2

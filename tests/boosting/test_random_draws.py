@@ -57,7 +57,9 @@ def test_a_metric_that_would_make_dart_drop_trees_is_refused(more):
 def test_a_dart_run_that_an_earlier_release_ruined_is_not_continued():
     def fit(gang, rounds):
         x = np.random.default_rng(0).normal(size=(500, 3))
-        dl.lightgbm.train(gang, DART | {"feature_fraction": 0.9}, lgb.Dataset(x, x[:, 0]), rounds)
+        dl.lightgbm.train(
+            gang, DART | {"feature_fraction": 0.9}, lgb.Dataset(x, x[:, 0]), rounds, row_by_row=True
+        )
 
     def as_before(gang):
         from drumline.boosting import rounds
@@ -85,7 +87,7 @@ def test_xgboost_restarts_to_the_same_bits(kind):
         if kind != "dart":
             params, objective = {"objective": "rank:ndcg", "lambdarank_unbiased": True}, None
         more = {"obj": objective, "evals": [(rows, "all")], "custom_metric": metric}
-        return dl.xgboost.train(gang, params, rows, 14, **more).predict(rows).tobytes()
+        return dl.xgboost.train(gang, params, rows, 14, row_by_row=True, **more).predict(rows).tobytes()
 
     clean, lost = (
         dl.train(lambda gang, name=name: fit(gang, name), workers=1, name=name, checkpoint_every=4)
@@ -108,7 +110,7 @@ def test_xgboost_adds_to_an_unbiased_ranker_as_it_does_alone_also_after_a_restar
             return "mean", float(predictions.mean())
 
         more = {"evals": [(rows := matrix(), "all")], "custom_metric": metric}
-        return dl.xgboost.train(gang, params, rows, rounds, **more).predict(rows).tobytes()
+        return dl.xgboost.train(gang, params, rows, rounds, row_by_row=True, **more).predict(rows).tobytes()
 
     dl.train(lambda gang: fit(gang, 3), workers=1, name="ranker")
     first = dl.xgboost.load_booster(dl.load_checkpoint("ranker"))

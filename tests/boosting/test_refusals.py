@@ -145,7 +145,7 @@ def test_ranks_that_end_with_different_trees_are_found(connected):
     def fit(gang):
         lightgbm_settings.each_setting = lambda _: ()  # As if it were accepted.
         rows = matrix("lightgbm", *table("training", rank=gang.rank))
-        dl.lightgbm.train(gang, {"linear_tree": True}, rows, 2)
+        dl.lightgbm.train(gang, {"linear_tree": True}, rows, 2, row_by_row=True)
 
     with pytest.raises(dl.Error, match="ranks 0 and 1 differ in their trees"):
         dl.train(fit, workers=2)

@@ -57,11 +57,15 @@ def train(library, rounds, tracker, step=0, snapshots=None):
     tracker.call_from(sys._getframe())
     if library == "xgboost":
         rows, params = xgb.DMatrix(FEATURES, LABELS), {"max_depth": 2, "nthread": 1}
-        return dl.xgboost.train(gang, params, rows, rounds, evals=[(rows, "own")], early_stopping_rounds=2)
+        return dl.xgboost.train(
+            gang, params, rows, rounds, row_by_row=True, evals=[(rows, "own")], early_stopping_rounds=2
+        )
     rows, params = lgb.Dataset(FEATURES, LABELS), {"num_leaves": 4, "min_data_in_leaf": 2, "num_threads": 1}
     params["objective"] = "l2"
     held = lgb.Dataset(FEATURES, LABELS)
-    return dl.lightgbm.train(gang, params, rows, rounds, valid_sets=[held], early_stopping_rounds=2)
+    return dl.lightgbm.train(
+        gang, params, rows, rounds, row_by_row=True, valid_sets=[held], early_stopping_rounds=2
+    )
 
 
 def predictions(booster):

@@ -35,10 +35,10 @@ def test_a_mapped_file_still_matches_its_digest(saved):
     assert entries["mapped contents"] == [("cells.npy", arrays.digest_of(np.full(4, 3.0)))]
 
 
-def test_an_accumulation_goes_on(saved):
+def test_the_rows_since_the_last_averaging_come_back(saved):
     stored = Tracker(*saved)._process_state_in(saved[0])["gradient weights"]
     (weights := GradientWeights()).restore(stored)
-    assert (weights._pending_rows, weights._had_pass) == (10, True)
+    assert weights.take(0, in_batch=True) == 10
 
 
 def test_a_large_dict_is_still_known_in_another_order(saved):

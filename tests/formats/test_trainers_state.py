@@ -9,9 +9,9 @@ from drumline.boosting.rounds import Saved
 from drumline.training.checkpoints.format import Packed
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.determinism import compiled_shapes
-from drumline.training.member.loop.gradient_weights import GradientWeights, Weight
+from drumline.training.member.loop.gradient_weights import GradientWeights
 
-accumulation = pytest.importorskip("drumline.torch.accumulation")
+pytest.importorskip("torch")
 
 
 @pytest.fixture
@@ -20,11 +20,13 @@ def stored():
     return unpack(*msgspec.msgpack.decode(data, type=tuple[Packed, dict[str, bytes]]))
 
 
-@pytest.mark.parametrize("name", ["parameter", "parameter with a tuple"])
-def test_a_parameter_gets_its_stored_debt(stored, name):
-    (parameter := stored[name]).grad = stored["gradient"]
-    accumulation.settle(parameter, parameter.grad, Weight(1, 1, True))
-    assert parameter.grad.tolist() == [2.5]
+def test_a_parameter_with_a_debt_still_loads(stored):
+    assert type(stored["parameter"]._gradient_lacks).__name__ == "Debt"
+
+
+def test_the_counts_of_format_7_come_back():
+    (weights := GradientWeights()).restore(state := (7, 0, 4, 3, 2))
+    assert (weights.has_several, weights.windows, weights.empty_in, weights.state()) == (True, 3, 2, state)
 
 
 def test_counts_shapes_and_a_boosters_fields_come_back(stored, monkeypatch):

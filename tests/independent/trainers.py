@@ -247,7 +247,7 @@ def xgboost(gang):
     rows = gang.share()
     data = xgb.DMatrix(rows["x"], rows["y"])
     params = {"max_depth": 6, "eta": 0.05, "subsample": 0.8, "colsample_bytree": 0.7}
-    booster = drumline.xgboost.train(gang, params, data, 200, evals=[(data, "train")])
+    booster = drumline.xgboost.train(gang, params, data, 200, row_by_row=True, evals=[(data, "train")])
     return boosted(gang, rows, booster.save_raw(), booster.predict(data))
 
 
@@ -260,7 +260,7 @@ def lightgbm(gang):
     data = lgb.Dataset(rows["x"], rows["y"])
     params = {"objective": "l2", "bagging_fraction": 0.8, "bagging_freq": 5, "feature_fraction": 0.7}
     params |= {"metric": "rmse", "verbose": -1}
-    booster = drumline.lightgbm.train(gang, params, data, 200, valid_sets=[data])
+    booster = drumline.lightgbm.train(gang, params, data, 200, row_by_row=True, valid_sets=[data])
     return boosted(gang, rows, str(booster.dump_model()["tree_info"]).encode(), booster.predict(rows["x"]))
 
 

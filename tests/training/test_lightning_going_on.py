@@ -221,14 +221,12 @@ def test_another_setting_of_the_trainer_must_be_named():
     assert train(lambda gang: fit(gang, 2, 2.0), **options).steps == 8
 
 
-def test_a_release_of_lightning_that_the_extra_excludes_is_refused(monkeypatch):
-    import lightning
-
-    from drumline.lightning import releases
-
-    assert f'"lightning{releases.SUPPORTED}"' in Path(REPOSITORY, "pyproject.toml").read_text()
-    monkeypatch.setattr(lightning, "__version__", "2.5.6")
-    with pytest.raises(ImportError, match=r"2\.5\.6 is installed"):
+@pytest.mark.parametrize(("name", "excluded"), [("lightning", "2.5.6"), ("torch", "2.14.0+cpu")])
+def test_a_release_that_the_extra_excludes_is_refused(monkeypatch, name, excluded):
+    releases = importlib.import_module(f"drumline.{name}.releases")
+    assert f'"{name}{releases.SUPPORTED}"' in Path(REPOSITORY, "pyproject.toml").read_text()
+    monkeypatch.setattr(f"{name}.__version__", excluded)
+    with pytest.raises(ImportError, match=f"needs {name}.* but {excluded[:5]}.* is installed"):
         importlib.reload(releases)
 
 

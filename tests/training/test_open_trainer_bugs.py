@@ -14,26 +14,6 @@ def open_bug(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
-@open_bug("nothing tells such a sum from a mean over the rank's rows")
-def test_gradients_that_are_added_up_in_a_variable_have_their_batches_weights(connected):
-    def fit(gang):
-        import torch
-
-        from drumline.torch import average_gradients
-
-        model, total, wanted = torch.nn.ParameterList([torch.ones(())]), 0, 0
-        for epoch in gang.epochs(1):
-            for batch in epoch.batches(4):
-                ids = torch.from_numpy(batch["id"].astype("float32")).square()
-                total += torch.func.grad(torch.mul)(model[0].detach(), ids.mean())
-                wanted += torch.cat(gang.all_gather(ids)).mean().item()
-        model[0].grad = total
-        average_gradients(gang, model)
-        return model[0].grad.item() / wanted
-
-    assert dl.train(fit, dl.range(11), workers=2, shuffle=False).values[0] == pytest.approx(1, 1e-5)
-
-
 @open_bug("an autograd graph cannot be saved", dl.TaskError)
 def test_a_sum_of_losses_outlasts_a_restart(connected):
     def fit(gang):

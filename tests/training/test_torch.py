@@ -51,7 +51,7 @@ def test_gradients_are_weighted_by_rows_and_empty_batches_count_for_nothing(conn
     assert 0 in sizes and len(sizes) > 2
 
 
-def test_accumulated_gradients_are_weighted_by_all_their_rows_in_the_loop_and_after_it(connected):
+def test_a_stated_weight_counts_in_the_loop_and_after_it(connected):
     def fit(gang):
         import torch
 
@@ -62,7 +62,7 @@ def test_accumulated_gradients_are_weighted_by_all_their_rows_in_the_loop_and_af
         def average():
             for module in modules:
                 module.bias.grad = torch.tensor([float(gang.rank)])
-                average_gradients(gang, module)
+                average_gradients(gang, module, weight=rows)
             results.append((gang.all_gather(rows), [module.bias.grad.item() for module in modules]))
 
         for epoch in gang.epochs(3):
@@ -86,21 +86,22 @@ def test_a_restart_between_averagings_keeps_the_weights(connected):
 
         from drumline.torch import average_gradients
 
-        module, means = torch.nn.Linear(1, 1), []
+        module, means, total = torch.nn.Linear(1, 1), [], 0
         gang.track(module=module, means=means)
         for epoch in gang.epochs(3):
             for _ in epoch.batches(2):
                 if (gang.generation, gang.rank, gang.step) == (0, 1, 6):
                     os._exit(1)
+                total += gang.rank * gang.batch_weight
                 if gang.step == 7:
-                    module.bias.grad = torch.tensor([float(gang.rank)])
-                    average_gradients(gang, module)
+                    module.bias.grad = torch.tensor([total])
+                    average_gradients(gang, module, weighted=True)
                     means.append(module.bias.grad.item())
         return means
 
     result = dl.train(fit, dl.range(9), workers=2, checkpoint_every=1)
     assert result.generations == 2
-    assert result.values == [[pytest.approx(12 / 26)]] * 2
+    assert result.values == [[pytest.approx(4 * 1 / 2 + 2 * 1 / 3 + 2 * 1 / 2)]] * 2
 
 
 def test_sparse_gradients_stay_sparse_and_equal_the_dense_mean(connected):

@@ -1,4 +1,4 @@
-"""An uneven batch has its right weight however the loop accumulates gradients."""
+"""Each batch has its right weight however the loop adds up gradients, or the averaging is refused."""
 
 import contextlib
 import importlib.util
@@ -13,6 +13,7 @@ pytestmark = [
     pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch"),
     pytest.mark.usefixtures("connected"),
 ]
+WAYS = "backward", "grad", "func", "vmap", "batched", "running mean", "summed losses"
 
 
 @pytest.fixture(autouse=True)
@@ -20,343 +21,223 @@ def preloaded():
     importlib.import_module("torch._dynamo")  # Members then start with it imported.
 
 
-def averaged(gang, way):
-    """A model, what stands for it in the loop, and what the loop calls after its passes."""
+def run(fit, rows=21, **options):
+    return dl.train(fit, dl.range(rows), **{"workers": 2, "shuffle": False} | options)
+
+
+def gap(gang, weighted=True):
+    """For each way, how far the mean of an epoch's gradients is from one process's."""
+    import torch
+
+    from drumline.torch import average_gradients
+
+    models = {way: torch.nn.ParameterList([torch.ones(3)]) for way in WAYS}
+    totals, wanted, count = dict.fromkeys(WAYS, 0), 0, 0
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(4):
+            x = (torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, 4)).sin()
+            wanted, count = wanted + torch.cat(gang.all_gather(x)).mean(0), count + 1
+            x = x * gang.batch_weight if weighted else x
+            for way, [w] in models.items():
+                grad, eye = partial(torch.autograd.grad, x @ w, w), torch.eye(len(x))
+                if way == "backward":
+                    (x @ w).mean().backward()
+                elif way == "summed losses":
+                    totals[way] += (x @ w).mean()
+                elif way == "func":
+                    totals[way] += torch.func.grad(lambda w, x: (x @ w).mean())(w.detach(), x)
+                elif way in ("vmap", "batched"):
+                    [each] = torch.vmap(grad)(eye) if way == "vmap" else grad(eye, is_grads_batched=True)
+                    totals[way] += each.mean(0)
+                elif way == "running mean":
+                    totals[way] += (grad(eye.mean(0))[0] - totals[way]) / count
+                else:
+                    totals[way] += grad(eye.mean(0))[0]
+    totals.pop("summed losses").backward()
+    for way, model in models.items():
+        total = totals[way] if model[0].grad is None else model[0].grad
+        model[0].grad = total if way == "running mean" else total / count
+        average_gradients(gang, model, weighted=weighted)
+    return {way: (model[0].grad - wanted / count).abs().max().item() for way, model in models.items()}
+
+
+def test_any_way_of_adding_up_weighted_losses_gives_one_processs_gradient():
+    assert run(gap).values[0] == pytest.approx(dict.fromkeys(WAYS, 0), abs=1e-6)
+
+
+def test_only_one_worker_may_accumulate_without_weights():
+    assert max(run(partial(gap, weighted=False), workers=1).values[0].values()) < 1e-6
+    with pytest.raises(ValueError, match=r"several batches.*gang\.batch_weight.*weighted=True"):
+        run(partial(gap, weighted=False), rows=24)
+
+
+def two_paces(gang, is_weighted=True, name=None):
+    import torch
+
+    from drumline.torch import average_gradients
+
+    slow, quick, wanted, gaps = torch.nn.Linear(1, 1, bias=False), torch.nn.Linear(1, 1), 0, []
+    for epoch in gang.epochs(4):
+        for batch in epoch.batches(4):
+            if name:
+                crash_once_saved(gang, name, 4)
+            ids = torch.from_numpy(batch["id"].astype("float32"))[:, None].square()
+            wanted += (mean := torch.cat(gang.all_gather(ids)).mean().item())
+            quick(ids).mean().backward()
+            average_gradients(gang, torch.nn.ModuleList([quick]))
+            gaps.append(quick.weight.grad.item() / mean - 1)
+            quick.zero_grad()
+            (slow(ids).mean() * (gang.batch_weight if is_weighted else 1)).backward()
+            if gang.step % 5 == 4:
+                average_gradients(gang, slow, weighted=is_weighted)
+                gaps.append(slow.weight.grad.item() / wanted - 1)
+                wanted, slow.weight.grad = 0, None
+    return gaps
+
+
+def test_two_modules_at_two_paces_keep_their_weights_and_bits_through_a_restart():
+    result = run(partial(two_paces, name="paces"), name="paces", checkpoint_every=4)
+    assert result.generations == 2 and result.values == run(two_paces).values
+    assert max(map(abs, result.values[0])) < 1e-5
+
+
+def test_the_slower_of_two_modules_is_refused_without_weights_even_just_after_a_restart():
+    with pytest.raises(ValueError, match="several batches"):
+        run(partial(two_paces, is_weighted=False, name="slower"), name="slower", checkpoint_every=4)
+
+
+def every_other(gang, way, scale=lambda gang: gang.batch_weight, skips_empty=False, began_in=None):
+    """Its gradient is NaN for a batch without rows."""
     import torch
 
     import drumline.torch as dt
 
-    model = torch.nn.Linear(1, 1, bias=False)
-    if way == "average":
-        return model, model, lambda: dt.average_gradients(gang, model)
-    if not torch.distributed.is_initialized():
+    gang._tracker.began_in = began_in or gang._tracker.began_in
+    wrapped = model = torch.nn.Linear(1, 1, bias=False)
+    if way.startswith("ddp"):
         dt.init_process_group(gang)
-    wrapped = torch.nn.parallel.DistributedDataParallel(model)
-    wrapped.register_comm_hook(gang, dt.weigh_by_rows)
-    return model, wrapped, lambda: None
-
-
-def at_two_paces(gang, way, is_slow_first, lost_at=None, epochs=4):
-    import torch
-
-    (slow, wrapped, average_slow), (quick, other, average_quick) = averaged(gang, way), averaged(gang, way)
-    wanted, gaps = 0, []
-
-    def step_quickly(ids):
-        other(ids).mean().backward()
-        average_quick()
-        gaps.append(quick.weight.grad.item() / torch.cat(gang.all_gather(ids)).mean().item() - 1)
-        quick.zero_grad()
-
-    for epoch in gang.epochs(epochs):
-        for batch in epoch.batches(4):
-            if lost_at:
-                crash_once_saved(gang, f"paces-{way}", lost_at)
-            ids, is_due = (
-                torch.from_numpy(batch["id"].astype("float32"))[:, None].square(),
-                gang.step % 5 == 4,
-            )
+        wrapped = torch.nn.parallel.DistributedDataParallel(model)
+    if way == "ddp by rows":
+        wrapped.register_comm_hook(gang, dt.weigh_by_rows)
+    wanted = 0
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(1):
+            ids, is_due = torch.from_numpy(batch["id"].astype("float32")), gang.step % 2 == 1
             wanted += torch.cat(gang.all_gather(ids)).mean().item()
-            if not is_slow_first:
-                step_quickly(ids)
-            with contextlib.nullcontext() if is_due or way == "average" else wrapped.no_sync():
-                wrapped(ids).mean().backward()
-            if is_due:
-                average_slow()
-                gaps.append(slow.weight.grad.item() / wanted - 1)
-                wanted, slow.weight.grad = 0, None
-            if is_slow_first:
-                step_quickly(ids)
-    return gaps
+            with contextlib.nullcontext() if is_due or wrapped is model else wrapped.no_sync():
+                if len(ids) or not skips_empty:
+                    (wrapped(torch.ones(1)).sum() * ids.mean() * scale(gang)).backward()
+            if is_due and wrapped is model:
+                dt.average_gradients(gang, model, weighted=way == "weighted")
+    return model.weight.grad.item() / wanted
 
 
-@pytest.mark.parametrize("is_slow_first", [False, True])
-@pytest.mark.parametrize("way", ["average", "ddp"])
-def test_two_paces_across_the_ends_of_epochs(way, is_slow_first):
-    gaps = dl.train(lambda gang: at_two_paces(gang, way, is_slow_first), dl.range(21), workers=2).values[0]
-    assert max(map(abs, gaps)) < 1e-5
+def test_a_batch_without_rows_is_skipped_or_its_nan_is_refused():
+    assert run(partial(every_other, way="weighted", skips_empty=True), 5).values[0] == pytest.approx(1)
+    for way in "weighted", "ddp":
+        with pytest.raises(ValueError, match="NaN after a batch in which this rank had no rows"):
+            run(partial(every_other, way=way), 5)
 
 
-@pytest.mark.parametrize("way", ["average", "ddp"])
-def test_two_paces_keep_their_bits_through_a_restart(way):
-    def run(name, lost_at):
-        options = {"workers": 2, "checkpoint_every": 4, "name": name}
-        return dl.train(lambda gang: at_two_paces(gang, way, False, lost_at), dl.range(21), **options)
-
-    result = run(f"paces-{way}", 4)
-    assert result.generations == 2 and result.values == run(None, None).values
+def test_ddps_hook_refuses_an_accumulation():
+    with pytest.raises(Exception, match=r"several batches.*leave out weigh_by_rows"):
+        run(partial(every_other, way="ddp by rows", scale=lambda _: 1), 8)
 
 
-def awkward(gang, way, case):
-    """Two modules accumulate three batches, and the first is averaged before the second's last pass."""
-    import torch
-
-    modules, wanted, gaps = [averaged(gang, way), averaged(gang, way)], 0, []
-    for epoch in gang.epochs(3):
-        for batch in epoch.batches(1 if case == "empty" else 4):
-            ids, is_due = torch.from_numpy(batch["id"].astype("float32"))[:, None] + 1, gang.step % 3 == 2
-            is_bad = case == "dropped" and gang.step == 1
-            wanted = 0 if is_bad else wanted + torch.cat(gang.all_gather(ids)).mean().item()
-            for model, wrapped, average in modules:
-                with contextlib.nullcontext() if is_due or way == "average" else wrapped.no_sync():
-                    loss = wrapped(torch.ones(1)).sum() * ids.mean() * (torch.nan if is_bad else 1)
-                    if case == "by hand":
-                        [part], held = torch.autograd.grad(loss * 2, model.weight), model.weight.grad
-                        model.weight.grad = part / 2 if held is None else held.add_(part / 2)
-                    else:
-                        loss.backward()
-                if is_due:
-                    average()
-                    gaps.append(abs(model.weight.grad.item() / wanted - 1))
-                if is_due or is_bad:
-                    model.zero_grad(set_to_none=is_due)
-            wanted *= not is_due
-    return gaps
+@pytest.mark.parametrize("way", ["by rows", "weighted"])
+def test_an_accumulation_that_an_earlier_release_began_is_refused(way):
+    scale = {} if way == "weighted" else {"scale": lambda _: 1}
+    with pytest.raises(dl.ResumeError, match="init_from"):
+        run(partial(every_other, way=way, began_in=6, **scale), 8)
 
 
-@pytest.mark.parametrize("case", ["plain", "empty", "dropped", "by hand"])
-def test_awkward_accumulations(case):
-    for way in ["average", "ddp"][: 1 if case == "by hand" else 2]:
-        gaps = dl.train(lambda gang, way=way: awkward(gang, way, case), dl.range(13), workers=2).values[0]
-        assert gaps and all(each < 1e-5 for each in gaps)
-
-
-def test_several_results_of_grad_are_added_at_once():
+def test_rows_never_count_twice_and_a_weight_is_checked():
     def fit(gang):
         import torch
 
         from drumline.torch import average_gradients
 
-        model, wanted = torch.nn.ParameterList([torch.zeros(8)]), 0
-        model[0].grad = torch.zeros(8)
-        for epoch in gang.epochs(2):
-            for batch in epoch.batches(4):
-                angles = torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(8)
-                tasks = angles.sin(), angles.cos()
-                model[0].grad += sum(
-                    torch.autograd.grad((each @ model[0]).mean(), model[0])[0] for each in tasks
-                )
-                wanted += torch.cat(gang.all_gather(sum(tasks))).mean(0)
-        average_gradients(gang, model)
-        return (model[0].grad - wanted).abs().max().item()
-
-    assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-5
-
-
-def test_lightning_accumulates_past_an_empty_batch():
-    pytest.importorskip("lightning")
-
-    def fit(gang):
-        import lightning
-        import torch
-
-        from drumline.lightning import Trainer
-
-        class Module(lightning.LightningModule):
-            def __init__(self):
-                super().__init__()
-                self.weight, self.wanted = torch.nn.Parameter(torch.zeros(())), 0
-
-            def training_step(self, batch):
-                self.wanted -= torch.cat(gang.all_gather(ids := batch["id"].float())).mean().item() / 4
-                return self.weight * ids.mean()
-
-            def configure_optimizers(self):
-                return torch.optim.SGD(self.parameters(), 1)
-
-        Trainer(gang, 1, max_epochs=2, accumulate_grad_batches=4).fit(module := Module())
-        return module.weight.item() / module.wanted
-
-    assert dl.train(fit, dl.range(13), workers=2).values[0] == pytest.approx(1, 1e-5)
-
-
-@pytest.mark.parametrize("case", ["masked", "sparse", "sparse under DDP"])
-def test_accumulated_gradients_may_be_masked_or_sparse(case):
-    def fit(gang):
-        import torch
-
-        import drumline.torch as dt
-
-        wrapped = model = torch.nn.Embedding(4, 1, sparse=case != "masked")
-        mask, wanted = torch.arange(4)[:, None] % 2 if case == "masked" else 1, 0
-        if "DDP" in case:
-            dt.init_process_group(gang)
-            (wrapped := torch.nn.parallel.DistributedDataParallel(model)).register_comm_hook(
-                gang, dt.weigh_by_rows
-            )
-        for epoch in gang.epochs(2):
-            for batch in epoch.batches(4):
-                with wrapped.no_sync() if "DDP" in case and gang.step < 3 else contextlib.nullcontext():
-                    wrapped(ids := torch.from_numpy(batch["id"] % 4)).mean().backward()
-                if case == "masked":
-                    model.weight.grad *= mask
-                wanted += torch.eye(4)[torch.cat(gang.all_gather(ids))].mean(0)[:, None] * mask
-        if wrapped is model:
-            dt.average_gradients(gang, model)
-        return (model.weight.grad.to_dense() - wanted).abs().max().item()
-
-    assert dl.train(fit, dl.range(13), workers=2).values[0] < 1e-6
-
-
-def many_results(gang, width, decay, accumulates=True):
-    import torch
-
-    from drumline.torch import average_gradients
-
-    model, wanted = torch.nn.ParameterList([torch.zeros(width)]), 0
-    model[0].grad = torch.zeros(width)
-    for epoch in gang.epochs(1):
-        for batch in epoch.batches(4):
-            tasks = torch.randn(10, len(batch["id"]), width)
-            results = [torch.autograd.grad((each @ model[0]).mean(), model[0])[0] for each in tasks]
-            for number, each in enumerate(results):
-                model[0].grad += decay**number * each
-            rows = sum(decay**number * each for number, each in enumerate(tasks))
-            wanted += torch.cat(gang.all_gather(rows)).mean(0)
-            if not accumulates:
+        model = torch.nn.Linear(1, 1)
+        with pytest.raises(RuntimeError, match="none is in hand"):
+            gang.batch_weight  # noqa: B018
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(4):
+                for bad in {"weight": -1}, {"weight": torch.nan}, {"weight": 1, "weighted": True}:
+                    with pytest.raises(ValueError, match="weight"):
+                        average_gradients(gang, model, **bad)
+                (model(torch.ones(1)) * gang.batch_weight).backward()
                 average_gradients(gang, model)
-    average_gradients(gang, model)
-    return (model[0].grad - wanted).abs().max().item()
+
+    with pytest.raises(ValueError, match="count twice"):
+        run(fit)
 
 
-@pytest.mark.parametrize(("width", "decay"), [(40, 0.9), (2**19, 1)])
-def test_many_results_of_grad_are_added_at_once(width, decay):
-    assert dl.train(lambda gang: many_results(gang, width, decay), dl.range(13), workers=2).values[0] < 1e-5
-
-
-def test_more_weighted_results_than_can_be_kept_are_refused_only_in_an_accumulation():
-    def run(accumulates):
-        return dl.train(lambda gang: many_results(gang, 2**19, -1, accumulates), dl.range(13), workers=2)
-
-    assert run(False).values[0] < 1e-5
-    with pytest.raises(ValueError, match="add each result"):
-        run(True)
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="those past the limit are kept only as their sum")
-def test_any_number_of_weighted_results_may_be_accumulated():
-    assert dl.train(lambda gang: many_results(gang, 2**19, -1), dl.range(13), workers=2).values[0] < 1e-5
-
-
-@pytest.mark.parametrize("way", ["autograd", "func"])
-def test_a_mean_over_rows_that_the_loop_keeps_by_itself_counts_by_its_rows(way):
-    def fit(gang):
-        import torch
-
-        model, _, average = averaged(gang, "average")
-        gaps = []
-        for epoch in gang.epochs(2):
-            total, seen = 0, []
-            for batch in epoch.batches(4):
-                crash_once_saved(gang, f"kept-{way}", 3)
-                seen.append(ids := torch.from_numpy(batch["id"].astype("float32")).square())
-                if way == "func":
-                    part = torch.func.grad(lambda w, x: (w * x).mean())(model.weight.detach(), ids)
-                else:
-                    [part] = torch.autograd.grad(model(ids[:, None]).mean(), model.weight)
-                total = total + part * len(ids)
-            model.weight.grad = total / len(own := torch.cat(seen))
-            average()
-            gaps.append(model.weight.grad.item() / torch.cat(gang.all_gather(own)).mean().item() - 1)
-        return max(map(abs, gaps))
-
-    assert dl.train(fit, dl.range(11), workers=2, name=f"kept-{way}", checkpoint_every=3).values[0] < 1e-5
-
-
-def misweighed(*case, reason):
-    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize(
-    ("way", "mean", "width"),
-    [
-        ("func", "clipped", 6),
-        ("func", "running", 6),
-        ("autograd", "of batches", 6),
-        misweighed("func", "of batches", 6, reason="nothing ties such a gradient to its parameter"),
-        misweighed("autograd", "of batches", 1, reason="one number does not show how it was scaled"),
-        misweighed("autograd", "running", 6, reason="no division by the rank's rows is seen"),
-    ],
-)
-def test_a_mean_that_the_loop_makes_in_grad(way, mean, width):
+def test_a_loss_that_is_a_mean_by_class_weights():
     def fit(gang):
         import torch
 
         from drumline.torch import average_gradients
 
-        model, rows, batches = (
-            torch.nn.ParameterList([weight := torch.nn.Parameter(torch.ones(width))]),
-            0,
-            [],
-        )
-        weight.grad = torch.zeros(width)
+        model, gaps = torch.nn.Linear(1, 3), []
+        classes = torch.tensor([0.001, 0.05, 0])  # The gang's sum is below 1, and at times a rank's is 0.
 
-        def loss(w, x):
-            return (x @ w).mean()
-
-        def gradient(x):
-            if way == "func":
-                return torch.func.grad(loss)(weight.detach(), x)
-            return torch.autograd.grad(loss(weight, x), weight)[0]
+        def loss(ids):
+            return torch.nn.functional.cross_entropy(model(ids[:, None].sin()), ids**2 // 3 % 3, classes)
 
         for epoch in gang.epochs(1):
-            for batch in epoch.batches(4):
-                x = (
-                    torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, width + 1)
-                ).sin()
-                rows += len(x)
-                if mean == "clipped":
-                    weight.grad += torch.func.vmap(gradient)(x).clamp(-0.5, 0.5).sum(0)
-                    x = x.clamp(-0.5, 0.5)
-                elif mean == "running":
-                    weight.grad += (gradient(x) - weight.grad) * len(x) / rows
-                else:
-                    weight.grad += gradient(x)
-                batches.append(torch.cat(gang.all_gather(x)))
-        weight.grad /= {"clipped": rows, "running": 1, "of batches": len(batches)}[mean]
-        average_gradients(gang, model)
-        parts = [each.mean(0, keepdim=True) for each in batches] if mean == "of batches" else batches
-        return (weight.grad - torch.cat(parts).mean(0)).abs().max().item()
+            for batch in epoch.batches(2):
+                model.zero_grad()
+                loss(ids := torch.from_numpy(batch["id"].astype(int))).backward()
+                average_gradients(gang, model, weight=classes[ids**2 // 3 % 3].sum())
+                [wanted] = torch.autograd.grad(loss(torch.cat(gang.all_gather(ids))), model.bias)
+                gaps.append((model.bias.grad - wanted).abs().max().item())
+        return gaps
 
-    assert dl.train(fit, dl.range(21), workers=2, shuffle=False).values[0] < 1e-5
+    assert all(each < 1e-6 for each in run(fit, workers=3).values[0])
 
 
-def by_row(gang, way, use):
-    """How far the gang's gradient is from one process's, if `autograd.grad` gives one for each row."""
+def with_lightning(gang, way, began_in=None):
+    import lightning
     import torch
 
-    from drumline.torch import average_gradients
+    from drumline.lightning import Trainer
 
-    model, rows, batches = torch.nn.ParameterList([weight := torch.nn.Parameter(torch.ones(6))]), 0, []
-    weight.grad = torch.zeros(6)
-    for epoch in gang.epochs(1):
-        for batch in epoch.batches(4):
-            x = (torch.from_numpy(batch["id"].astype("float32"))[:, None] * torch.arange(1, 7)).sin()
-            losses, rows = x @ weight, rows + len(x)
-            grad = partial(torch.autograd.grad, losses, weight, retain_graph=True)
-            eye = torch.eye(len(x))
-            [each] = torch.vmap(grad)(eye) if way == "vmap" else grad(eye, is_grads_batched=True)
-            if use == "looked at":
-                losses.mean().backward()
-            elif use == "clipped":
-                weight.grad += each.clamp(-0.5, 0.5).sum(0)
-            else:
-                weight.grad += each.mean(0)
-            batches.append(torch.cat(gang.all_gather(x)))
-            del losses, grad
-    weight.grad /= rows if use == "clipped" else 1
-    average_gradients(gang, model)
-    wanted = (
-        torch.cat(batches).clamp(-0.5, 0.5).mean(0) if use == "clipped" else sum(x.mean(0) for x in batches)
-    )
-    return (weight.grad - wanted).abs().max().item()
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weight, self.wanted = torch.nn.Parameter(torch.zeros(())), 0
+            self.automatic_optimization = way == "automatic"
+
+        def training_step(self, batch, number):
+            self.wanted -= torch.cat(gang.all_gather(ids := batch["id"].float())).mean().item() / 4
+            if way == "automatic":
+                return self.weight * ids.mean()
+            is_due, optimiser = number % 4 == 3 or self.trainer.is_last_batch, self.optimizers()
+            with optimiser.toggled_model(sync_grad=is_due):
+                if is_due or way == "manual":
+                    self.manual_backward(self.weight * ids.mean() / 4)
+            if is_due:
+                optimiser.step()
+                optimiser.zero_grad()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 1)
+
+    gang._tracker.began_in = began_in or gang._tracker.began_in
+    batches = 4 if way == "automatic" else 1
+    Trainer(gang, 1, max_epochs=2, accumulate_grad_batches=batches).fit(module := Module())
+    return module.weight.item() / module.wanted
 
 
-@pytest.mark.parametrize("way", ["vmap", "batched"])
-@pytest.mark.parametrize(
-    "use", ["looked at", "clipped", misweighed("added", reason="they count by the rank's rows")]
-)
-def test_gradients_for_each_row(way, use):
-    assert (
-        dl.train(lambda gang: by_row(gang, way, use), dl.range(21), workers=2, shuffle=False).values[0] < 1e-5
-    )
+@pytest.mark.parametrize("way", ["automatic", "manual"])
+def test_lightning_accumulates_past_an_empty_batch(way):
+    pytest.importorskip("drumline.lightning")
+    assert run(partial(with_lightning, way=way), 13).values[0] == pytest.approx(1, 1e-5)
+
+
+def test_lightning_refuses_a_batch_without_a_pass_and_an_earlier_releases_accumulation():
+    pytest.importorskip("drumline.lightning")
+    with pytest.raises(ValueError, match="Call manual_backward in every batch"):
+        run(partial(with_lightning, way="with gaps"), 13)
+    with pytest.raises(dl.ResumeError, match="init_from"):
+        run(partial(with_lightning, way="automatic", began_in=6), 13)

@@ -144,7 +144,7 @@ def fit_with_ddp(gang, options, name=None):
     model = torch.nn.parallel.DistributedDataParallel(make_network()(has_buffers=True), **options)
     optimiser = torch.optim.Adam(model.parameters())
     finds_unused, accumulates = "find_unused_parameters" in options, "static_graph" not in options
-    if finds_unused:
+    if not accumulates:
         model.register_comm_hook(gang, weigh_by_rows)
     if options:
         gang.track(model=model.module)
@@ -156,7 +156,8 @@ def fit_with_ddp(gang, options, name=None):
             with contextlib.nullcontext() if syncs else model.no_sync():
                 # Only the reducer knows, at the checkpoint, that one rank has used this layer.
                 uses_rare = not finds_unused or (gang.step, gang.rank) == (4, 1)
-                model(torch.from_numpy(batch["id"]), uses_rare).backward()
+                loss = model(torch.from_numpy(batch["id"]), uses_rare)
+                (loss * gang.batch_weight if accumulates else loss).backward()
             if syncs:
                 optimiser.step()
                 optimiser.zero_grad(set_to_none=finds_unused)

@@ -2,7 +2,6 @@
 
 import importlib.util
 import os
-from types import SimpleNamespace
 
 import polars as pl
 import pytest
@@ -214,27 +213,8 @@ dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
 
 
-@pytest.mark.parametrize("case", ["baseline", "alias", "copy", "export", "halved"])
-def test_code_below_lightnings_fit_leaves_the_trained_model_saved(case):
-    def baseline(gang):
-        (fitter := trainer(gang, 2)).fit(net := line())
-        for each in [net, line()]:
-            fitter.test(each, verbose=False)
-        return net.slope.item()
-
-    def alias(gang):
-        _served = net = line()
-        trainer(gang, 2).fit(net)
-        _served = line()
-        return net.slope.item()
-
-    def copy(gang):
-        trainer(gang, 2).fit(net := line())
-        weights, net = net.state_dict(), type(net)()
-        net.load_state_dict(weights)
-        return net.slope.item()
-
-    def export(gang):
+def test_an_export_below_lightnings_fit_leaves_the_trained_model_saved():
+    def fit(gang):
         import torch
 
         type(model := line()).forward = torch.nn.Identity.forward  # TorchScript needs one.
@@ -242,13 +222,8 @@ def test_code_below_lightnings_fit_leaves_the_trained_model_saved(case):
         model = model.to_torchscript()
         return model.slope.item()
 
-    def halved(gang):
-        trainer(gang, 2).fit(net := line())
-        slope, net = net.slope.item(), type(net)().half()
-        return slope
-
-    result = train(locals()[case], name=f"below-{case}")
-    assert dl.load_checkpoint(f"below-{case}").state["model"]["slope"] == result.values[0]
+    result = train(fit, name="exported")
+    assert dl.load_checkpoint("exported").state["model"]["slope"] == result.values[0]
 
 
 def best_like(module):
@@ -256,60 +231,43 @@ def best_like(module):
     return best
 
 
-@pytest.mark.parametrize("case", ["variable", "attribute", "helper", "compiled", "loop"])
-def test_another_module_in_the_fitted_ones_place_is_refused(case):
-    def variable(gang):
-        trainer(gang, 2).fit(net := line())
-        net = best_like(net)
+@pytest.mark.parametrize("case", ["called_model", "after_a_helper", "compiled", "teacher", "lost_copy"])
+def test_another_module_of_the_fitted_class_is_refused(case):
+    def called_model(gang):
+        trainer(gang, 2).fit(model := line())
+        model = best_like(model)
 
-    def attribute(gang):
-        holder = SimpleNamespace(net=line())
-        trainer(gang, 2).fit(holder.net)
-        holder.net = best_like(holder.net)
+    def after_a_helper(gang):
+        def fitted():
+            trainer(gang, 2).fit(model := line())
+            return model
 
-    def helper(gang):
-        def run(model):
-            trainer(gang, 2).fit(model)
-
-        run(net := line())
-        net = best_like(net)
+        best_like(fitted())
 
     def compiled(gang):
         import torch
 
         trainer(gang, 2).fit(net := torch.compile(line(), backend="eager"))
-        net = best_like(net._orig_mod)
+        best_like(net._orig_mod)
 
-    def loop(gang):
-        trainer(gang, 2).fit(net := line())
-        for net in [net, type(net)()]:  # noqa: B020
-            net.eval()
+    def teacher(gang):
+        other = best_like(net := line())
+        trainer(gang, 2).fit(net)
+        return other.slope.item()
 
-    with pytest.raises(dl.GangFailedError, match=r"'net' held the module .* gang\.track\(model=\.\.\.\)"):
-        train(locals()[case])
+    def lost_copy(gang):
+        import lightning
 
+        class Copying(lightning.Callback):
+            def on_train_batch_end(self, trainer, module, *_):
+                if gang.step == 0:
+                    best_like(module)
+                crash_once_saved(gang, case, 2)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no variable of the caller held it in fit")
-def test_a_best_model_replaces_the_one_that_a_helper_made_and_fitted():
-    def fitted(gang):
-        trainer(gang, 2).fit(model := line())
-        return model
+        trainer(gang, 2, callbacks=[Copying()]).fit(line())
 
-    def fit(gang):
-        model = fitted(gang)
-        model = best_like(model)
-
-    train(fit, name="after-a-helper")
-    assert dl.load_checkpoint("after-a-helper").state["model"]["slope"] == 7
-
-
-@pytest.mark.xfail(strict=True, raises=dl.GangFailedError, reason="it looks like a reloaded best model")
-def test_a_baseline_may_be_scored_in_the_fitted_modules_variable():
-    def fit(gang):
-        (fitter := trainer(gang, 2)).fit(net := line())
-        fitter.test(net := type(net)(), verbose=False)
-
-    train(fit)
+    with pytest.raises(dl.GangFailedError, match=r"not clear which to save. Call gang\.track\(model="):
+        train(locals()[case], name=case, checkpoint_every=2)
 
 
 @pytest.mark.parametrize("kept", ["best", "last"])
@@ -326,10 +284,14 @@ def test_the_function_may_then_say_which_to_save(kept):
     assert dl.load_checkpoint(f"chosen-{kept}").state["model"]["slope"] == result.values[0]
 
 
-def test_a_reloaded_module_in_a_variable_called_model_is_saved():
-    def fit(gang):
-        trainer(gang, 2).fit(model := line())
-        model = best_like(model)
+def test_a_run_that_was_refused_at_its_end_is_finished_by_a_resume():
+    def fit(gang, says_which):
+        trainer(gang, 2).fit(net := line())
+        best = best_like(net)
+        if says_which:
+            gang.track(model=best)
 
-    train(fit, name="called-model")
-    assert dl.load_checkpoint("called-model").state["model"]["slope"] == 7
+    with pytest.raises(dl.GangFailedError, match="resume=True"):
+        train(lambda gang: fit(gang, False), name="unclear")
+    train(lambda gang: fit(gang, True), name="unclear", resume=True, changed=["says_which"])
+    assert dl.load_checkpoint("unclear").state["model"]["slope"] == 7

@@ -10,7 +10,9 @@ import numpy as np
 import scipy.sparse  # type: ignore[import-untyped]
 from lightgbm.basic import _data_from_pandas
 from lightgbm.compat import pd_CategoricalDtype, pd_DataFrame
+from xxhash import xxh3_64_digest
 
+from drumline.boosting.columns import made_sums
 from drumline.boosting.lightgbm_settings import is_on, objective_of
 from drumline.boosting.own_codes import check_features
 from drumline.boosting.ranks import SAME_COLUMNS, column_sums, first_difference, gathered, require_same
@@ -66,7 +68,8 @@ def construct(gang: Gang, rows: lgb.Dataset, params: Mapping[str, Any], counts: 
     columns = {"the number of columns": table.shape[1], "the columns' names": names}
     require_same(gang, columns | {"categorical_feature": categorical}, SAME_COLUMNS)
     labels = np.ravel(() if rows.label is None else rows.label)
-    check_features(gang, counts[gang.rank], lambda at: _rows_at(rows, table, at)[0], labels)
+    if made_sums(rows) is None:
+        check_features(gang, counts[gang.rank], lambda at: _rows_at(rows, table, at)[0], labels)
     stack = scipy.sparse.vstack if scipy.sparse.issparse(sample) else np.vstack
     # Features are dropped if no split leaves this many rows, which LightGBM scales to its sample.
     fewest = int(params.get("min_data_in_leaf", DEFAULT_MIN_DATA_IN_LEAF)) * len(drawn) // total
@@ -103,10 +106,19 @@ def _rows_at(rows: lgb.Dataset, table: Any, own: np.ndarray) -> tuple[Any, Any, 
     return sample, names, categorical
 
 
+def digest_of_fields(rows: lgb.Dataset) -> list[bytes | bool]:
+    return [
+        xxh3_64_digest(np.ascontiguousarray(each).data) if isinstance(each, np.ndarray) else each is None
+        for each in (rows.data, rows.label, rows.weight, rows.init_score)
+    ]
+
+
 def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
     """Of a Dataset that is not yet constructed."""
     table, features = rows.data, np.zeros(0, np.uint64)
-    if isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
+    if (made := made_sums(rows)) is not None:
+        features = made
+    elif isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
         features = column_sums(table)
     elif hasattr(table, "shape"):
         columns = (

@@ -4,7 +4,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import asdict, dataclass, field
 from itertools import zip_longest
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from xxhash import xxh3_64_digest
@@ -78,6 +78,14 @@ class Score:
         return f"{self.rows}-{self.metric}"
 
 
+class Bins(NamedTuple):
+    """Digests of one rank's rows."""
+
+    order: bytes  # Of its labels.
+    bins: bytes
+    is_whole: bool  # Or else only the bins' edges could be read.
+
+
 class RoundTrainer(Protocol[B]):
     """One rank's booster. A round's trees must depend only on the rows, the earlier trees and its number."""
 
@@ -98,8 +106,8 @@ class RoundTrainer(Protocol[B]):
     def training_sums(self) -> dict[str, np.ndarray]:
         """The `column_sums` of this rank's features, labels and weights, before `begin`."""
 
-    def binned(self) -> tuple[bytes, bytes] | None:
-        """If this rank's features are only bins, digests of its labels in their order, and of the bins."""
+    def binned(self) -> Bins | None:
+        """If nothing is known of this rank's features but their bins."""
 
     def predictions(self) -> np.ndarray:
         """For this rank's training rows."""
@@ -166,11 +174,15 @@ def _checksums(gang: Gang, labels: list[np.ndarray]) -> list[int]:
     return [sum(parts) % 2**63 for parts in zip(*gathered(gang, own), strict=True)]
 
 
-def _count_edit_of_bins(gang: Gang, saved: Saved, own: tuple[bytes, bytes] | None) -> None:
-    """Bins depend on how the rows are dealt, so they are compared only while that stays the same."""
-    parts = zip(*filter(None, gathered(gang, own)), strict=True)
+def _count_edit_of_bins(gang: Gang, saved: Saved, own: Bins | None) -> None:
+    """Bins depend on how the rows are dealt. A resume that cannot compare them counts as an edit."""
+    ranks = [each for each in gathered(gang, own) if each]
+    parts = ([each.order for each in ranks], [each.bins for each in ranks]) if ranks else ()
     then, now = saved.binned, [xxh3_64_digest(b"".join(each)) for each in parts]
-    saved.edits_of_bins += bool(then and now and then[0] == now[0] and then != now)
+    if then and now:
+        is_dealt_alike = then[0] == now[0]
+        is_unknown = not (is_dealt_alike and all(each.is_whole for each in ranks))
+        saved.edits_of_bins += (is_dealt_alike and then != now) or (is_unknown and gang._steps.is_resumed)
     saved.binned = now or None
 
 

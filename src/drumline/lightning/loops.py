@@ -15,6 +15,7 @@ from lightning.pytorch.loops.fetchers import _DataFetcher
 from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 
 from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
+from drumline.lightning.other_modules import refuse_unclear, watch_for_others
 from drumline.lightning.settings import Settings
 from drumline.training.member.handle import Gang
 from drumline.training.member.loop.epoch import Batch
@@ -50,6 +51,7 @@ class FitLoop(_FitLoop):
         self._end = SimpleNamespace(limits=None, weights=None)
         self._clock = SimpleNamespace(elapsed_s=0.0)
         self._gang, self._batch_size = gang, batch_size
+        self._has_other_module = False  # In this process.
         self._trial_results: set[tuple[int, Any]] = set()
         self.loader = _EpochLength(gang, batch_size)
 
@@ -61,7 +63,7 @@ class FitLoop(_FitLoop):
         self.on_run_start()
         gang, steps = self._gang, self._gang._steps
         gang.track(model=self.trainer.lightning_module)
-        gang._tracker.note_callers("model")
+        gang._tracker.pin("model", self._check_only_module)
         self._settings = settings = Settings(self.trainer)
         # Checkpoints name an object by the first of these variables that holds it.
         by_role, carried = self._by_role(), self._carried()
@@ -97,6 +99,18 @@ class FitLoop(_FitLoop):
             self._end_epoch()
         self.on_run_end()
         del by_role, carried  # A variable is saved only while some later line uses it.
+
+    def watch(self, module: pl.LightningModule) -> None:
+        watch_for_others(module, lambda: setattr(self, "_has_other_module", True))
+
+    def _save_other_module(self) -> None:
+        """A restart does not make it again. Like `files`, the note is no part of set-up."""
+        if self._has_other_module:
+            self._end.has_other_module = True
+
+    def _check_only_module(self) -> None:
+        if self._has_other_module or hasattr(self._end, "has_other_module"):
+            refuse_unclear(self.trainer.lightning_module)
 
     @contextlib.contextmanager
     def checking_sanity(self) -> Iterator[None]:
@@ -213,6 +227,7 @@ class FitLoop(_FitLoop):
             loop.on_iteration_done()
             self._settings.note()
             self._forget_ids()
+            self._save_other_module()
         if timers:
             self._clock.elapsed_s = self._gang.broadcast(timers[0].time_elapsed())
         return True
@@ -223,6 +238,7 @@ class FitLoop(_FitLoop):
         self.on_iteration_done()
         self._settings.note()
         self._forget_ids()
+        self._save_other_module()
         logged = numbers_in(self.trainer.callback_metrics)
         self._gang.report(
             **{name: each for name, each in logged.items() if name not in self.validation.names}

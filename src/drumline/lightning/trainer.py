@@ -80,6 +80,7 @@ class Trainer(pl.Trainer):
         validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
         # Callbacks may copy the weights in `setup`. The strategy fills in the layers that are made there.
         self.strategy.warm_start(model)
+        self.fit_loop.watch(model)
         super().fit(model, self.fit_loop.loader, self.fit_loop.validation if validates else None)
 
     def validate(self, model: Any = None, dataloaders: Any = None, *arguments: Any, **options: Any) -> Any:

@@ -14,7 +14,6 @@ from drumline.torch.flat import flat_size, flat_type, flatten, unflatten
 from drumline.torch.rows import distinct, unite, worth_narrowing
 from drumline.training.checkpoints.format import Touched
 from drumline.training.member.handle import Gang
-from drumline.training.member.loop.gradient_weights import EQUAL, Weight
 
 # A smaller all-reduce blocks even if asked not to, since handing it to a thread costs more than it hides.
 # By default, only the last bucket of a backward pass is smaller, and it has nothing left to overlap with.
@@ -29,13 +28,13 @@ class Term(NamedTuple):
     is_table: bool
 
 
-def weighted_means(gang: Gang, terms: Sequence[Term], counted: Weight | None) -> list[Tensor | None]:
+def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> list[Tensor | None]:
     """A mean is sparse if no rank's gradient is dense, and None if no rank has one. No weight gives sums.
 
     Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
     a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
     """
-    use, is_sum, (weight, rows, _) = gang._table_use, counted is None, counted or EQUAL
+    use, weight = gang._table_use, 1 if counted is None else counted
     dtype = flat_type(each.like for each in terms)
     has_rows = [use is not None and _has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
@@ -69,9 +68,9 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: Weight | None) ->
         elif gradient is not None:
             others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
             counts[index] = gang.size + 1
-    sums[-1] = rows
+    sums[-1] = weight
     gang.all_reduce(sums, out=sums)
-    total = 1 if is_sum else max(float(sums[-1]), 1)
+    total = 1 if counted is None else float(sums[-1]) or 1
     gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
 
     means: list[Tensor | None] = []

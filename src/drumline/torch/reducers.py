@@ -14,6 +14,7 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 from drumline.torch.gradients import never_held, weigh_equally, wrappers
+from drumline.torch.weights import refuse_nan
 from drumline.training.member.handle import Gang
 
 _prepared: WeakSet[DistributedDataParallel] = WeakSet()
@@ -47,7 +48,22 @@ def _replicated(ddp: DistributedDataParallel) -> Iterator[tuple[str, torch.Tenso
     return (each for each in ddp.module.named_parameters() if each[0] not in ddp.parameters_to_ignore)
 
 
+def _check_next_gradient(gang: Gang, parameter: torch.Tensor) -> None:
+    """For a batch without rows, whose loss the loop may weigh by zero."""
+
+    def check(_: object) -> None:
+        hook.remove()
+        if gang._tracker.gradient_weights.empty_in >= 0:
+            refuse_nan([parameter])
+
+    hook = parameter.register_post_accumulate_grad_hook(check)
+
+
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
+    gang = getattr(ddp.process_group, "_gang", None)
+    if gang and gang._steps.batch_rows == 0 and torch.is_grad_enabled():
+        for parameter in (each for each in ddp.parameters() if each.requires_grad):
+            _check_next_gradient(gang, parameter)
     if ddp in _put_off and ddp.require_backward_grad_sync and torch.is_grad_enabled():
         with _as_wrapped(ddp):
             _renew_reducer(ddp)

@@ -331,7 +331,8 @@ def _torch_model(rng, habits):
     # DDP averages the parameters that it was given, in each backward pass.
     ddp = rng.random() < 0.3 and not any(habit.reshapes or habit.name == "freezing" for habit in habits)
     chosen["wrapped"] = "nn.parallel.DistributedDataParallel($model)" if ddp else "$model"
-    chosen["average"] = "pass" if ddp else "average_gradients(gang, $model)"
+    weight = "" if chosen["due"] == "True" else ", weight=gang.rank + 1"
+    chosen["average"] = "pass" if ddp else f"average_gradients(gang, $model{weight})"
     return Habit(
         "DDP" if ddp else "average_gradients",
         set_up="init_process_group(gang)\n" * ddp + TORCH_SET_UP.format(**chosen),

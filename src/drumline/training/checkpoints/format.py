@@ -12,7 +12,7 @@ from drumline.durable import Versioned
 from drumline.errors import ResumeError
 from drumline.training.loader.resizing import Resize, Resizes
 
-VERSION = 6
+VERSION = 7
 # Smaller blobs travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10
 # These cannot be saved, but between two steps they hold nothing that set-up does not give them again.

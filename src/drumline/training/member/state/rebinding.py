@@ -1,7 +1,7 @@
 """Following a tracked name to the object that the function has since put in its place."""
 
 import sys
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from types import FrameType
 from typing import Any, NoReturn
@@ -27,55 +27,21 @@ class Holders:
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
-        self._of_callers: list[list[tuple[Reader, Any]]] = []  # By function.
         namesakes = [(read, key) for read, key in found if _is_called(key, name)]
         self._name, self._places, self._is_named = name, namesakes or found, bool(namesakes)
         self._is_in_variables = all(read.func is read_variables for read, _ in found)
         self._passed_as: list[str] = []
         self._left: object = None  # The first object's summary, once the name has left it.
+        self.check_at_end: Callable[[], None] = lambda: None  # Once the function has returned.
 
     def note_calls(self, variables: Mapping[str, Any]) -> None:
         """Call where a loop begins, with the variables of the functions around it."""
         held = {id(read().get(key)) for read, key in self._places} - {id(None)}
         self._passed_as = [name for name, each in variables.items() if id(each) in held]
 
-    def note_callers(self, top: FrameType | None) -> None:
-        """Call if a trainer tracks it for the user, whose own variables need not have that name."""
-        for frame in (call.frame for call in calls_below(top)):
-            if is_users(frame.f_globals.get("__name__")):
-                readers = _readers_of([frame])
-                inner = (each for read in list(readers) for each in read().values() if _is_searched(each))
-                readers += [partial(contents, each, kind_of(each)) for each in list(inner)]
-                entries = ((read, key, each) for read in readers for key, each in read().items())
-                self._of_callers.append([(read, key) for read, key, each in entries if self._is_first(each)])
-
-    def check_callers(self) -> None:
-        """Call once the function has returned. A reloaded best model looks just like a scored baseline."""
-        for places in self._of_callers:
-            held = [(key, read().get(key)) for read, key in places]
-            if any(self._is_first(each) for _, each in held):
-                continue
-            if keys := [key for key, each in held if self._is_rival(_bare(each))]:
-                holder = repr(keys[0]) if isinstance(keys[0], str) else "an entry of a container"
-                raise GangFailedError(
-                    f"{holder} held the module that was fitted, and now holds one with other weights, so "
-                    f"it is not clear which to save. Call gang.track({self._name}=...) with the one to save "
-                    "at the function's end, or give the other a variable of its own. To go on from a named "
-                    "run's last checkpoint after that edit, also pass resume=True to train"
-                )
-
-    def _is_first(self, value: Any) -> bool:
-        return _bare(value) is self.first
-
-    def _is_rival(self, value: Any) -> bool:
-        """An export with other keys, shapes or types could not be loaded in its place."""
-        if type(value) is not type(self.first):
-            return False
-        own, first = (
-            [(path, array.dtype, array.shape) for path, array in numbers_in(each)]
-            for each in (value, self.first)
-        )
-        return own == first and _summary(value) != _summary(self.first)
+    def pin(self, check_at_end: Callable[[], None]) -> None:
+        """Follow no variable. For an object that a trainer has tracked for the user."""
+        self._places, self._is_named, self.check_at_end = [], False, check_at_end
 
     def in_helper(self, obj: Any, live: Mapping[str, Any]) -> Any:
         """What a helper has made of `obj`, if that is never read again, as in `w = train_epoch(w)`."""
@@ -162,12 +128,6 @@ class Holders:
             f"tracked {self._name!r} was held in two places of that name. {why}, so it is not clear which to "
             "save. Give the other place a copy or another name"
         )
-
-
-def _bare(value: Any) -> Any:
-    """Without the wrapper of `torch.compile`."""
-    is_wrapper = type(value).__name__ == "OptimizedModule" and is_torch(value, "nn.Module")
-    return value._orig_mod if is_wrapper else value
 
 
 def _summary(obj: Any) -> object:

@@ -1,0 +1,26 @@
+# Accumulated batches are weighed at the loss
+
+## The problem
+
+An epoch's last batches differ in length between ranks. One averaging has one weight for each rank, so it cannot be right for a sum of several batches.
+0.7.0 patched `backward` and `grad`, walked each graph, and kept what a gradient lacked as a debt. It then inferred from norms and a least-squares fit how the loop had
+scaled or added to `.grad`. Five expected failures showed loops in which the inference was silently wrong, and no further patch could tell a sum from a mean.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on inferring | 350 lines, and wrong for `torch.func`, `vmap` and running means |
+| Pad the ranks to equal rows, as PyTorch's sampler does | A row would count twice in an epoch |
+| The loop multiplies each loss by `gang.batch_weight` | Seven ways of adding up are within 1e-6 of one process. It costs two small edits |
+
+We chose the last. An averaging by rows is refused if its module missed the batch before, whatever the rows are, so the refusal comes in the first steps.
+It is also refused if the loop has read `batch_weight`, since the rows would then count twice. `weight=` states any other weight, such as a sum of class weights.
+
+## What needed care
+
+- **Empty batches.** A mean of no rows can give NaN, and zero times NaN is NaN. Lightning's strategy knows that a pass has one batch's loss, and zeroes its gradients.
+  A hand-written pass may hold earlier losses too, which zeroing would silently drop. So there NaN after an empty batch stops the run.
+- **Bits.** The prototype weighted every loss of Lightning, which would have changed the bits of all its half-finished runs. Only passes of an accumulation are weighted now.
+  Those of a run that 0.7.0 began are refused when they read `batch_weight`, since the checkpoint may hold half a sum without weights.
+- **Tables** weigh their updates by whole rows, so they refuse both other weights.

@@ -1,0 +1,63 @@
+"""The weight of one rank's gradients, and the refusals where its rows cannot give that."""
+
+from collections.abc import Iterable
+from typing import NoReturn
+
+import torch
+
+from drumline.training.member.handle import Gang
+
+_WINDOW = "_averaged_in"  # As a module's attribute, it is carried across a restart.
+ADVICE = (
+    "Multiply each batch's loss by gang.batch_weight, and pass weighted=True to average_gradients or, under "
+    "DDP, leave out weigh_by_rows"
+)
+
+
+def weight_of(gang: Gang, module: torch.nn.Module | None, part: object, stated: float | None) -> float:
+    """Note an averaging of `part`, which is `module` or a bucket of it."""
+    steps, weights = gang._steps, gang._tracker.gradient_weights
+    if steps.is_validating:
+        return (gang.batch_rows or 0) if stated is None else stated
+    rows = weights.take(id(part), steps.weighed_rows is not None)
+    missed = 0 if module is None else weights.windows - _mark(module, weights.windows)
+    if stated is not None:
+        return stated
+    if gang.size > 1:
+        if missed if rows is None else (missed > 1 or weights.had_several):
+            refuse_several(gang, f"{ADVICE}. If they are this batch's alone, pass weight=gang.batch_rows")
+        if rows is not None and weights.is_loss_weighted:
+            raise ValueError(
+                f"the loop has read gang.batch_weight, so the ranks' rows would count twice. {ADVICE}"
+            )
+    return 1 if rows is None else rows
+
+
+def refuse_several(gang: Gang, advice: str) -> NoReturn:
+    gang._check_may_accumulate()
+    raise ValueError(f"these gradients may come from several batches, which rows cannot weigh. {advice}")
+
+
+def follows_empty_batch(gang: Gang, module: torch.nn.Module) -> bool:
+    """Whether a loss has had a weight of zero since the module was last averaged."""
+    return bool(gang._tracker.gradient_weights.empty_in >= vars(module).get(_WINDOW, 0))
+
+
+def refuse_nan(parameters: Iterable[torch.Tensor]) -> None:
+    """A weight of zero does not undo it, and by now it has taken the place of other batches' gradients."""
+    if any(each.grad is not None and each.grad.isnan().sum() for each in parameters):
+        raise ValueError(
+            "a gradient is NaN after a batch in which this rank had no rows. Skip that backward pass, with "
+            "`if gang.batch_rows:`, or under DDP, make each mean a sum divided by max(gang.batch_rows, 1)"
+        )
+
+
+def _mark(module: torch.nn.Module, window: int) -> int:
+    """Return the window of its last averaging. A container that is made anew goes by what it holds."""
+    children = list(module.children())
+    is_container = not list(module.parameters(recurse=False))
+    of_children = min((vars(each).get(_WINDOW, 0) for each in children), default=0) if is_container else 0
+    last: int = max(vars(module).get(_WINDOW, 0), of_children)
+    for each in module, *children:
+        vars(each)[_WINDOW] = window
+    return last

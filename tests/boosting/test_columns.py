@@ -1,0 +1,93 @@
+"""Several workers need matrices that Drumline has made from columns, unless the user vouches for others."""
+
+import sys
+
+import cloudpickle
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.boosting.comparing import lgb, xgb
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+pytestmark = pytest.mark.usefixtures("connected")
+both = pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
+
+
+def rows(odd=1):
+    id = pl.col("id")
+    x = pl.concat_arr(id % 7, id % 5)
+    return dl.range(600).with_columns(
+        x=x, odd=id % 2 == odd, even=id % 2 != odd, w=1 + id % 3, text=pl.lit("a")
+    )
+
+
+def maker(library):
+    return dl.xgboost.matrix if library == "xgboost" else dl.lightgbm.dataset
+
+
+def boost(gang, library, training, held=None, objective=None, rounds=3, **more):
+    if library == "xgboost":
+        evals = [] if held is None else [(held, "held")]
+        return dl.xgboost.train(gang, {}, training, rounds, evals=evals, obj=objective, **more).save_raw()
+    more["valid_sets"] = [] if held is None else [held]
+    params = {"objective": objective or "l2", "verbosity": -1}
+    return dl.lightgbm.train(gang, params, training, rounds, **more).model_to_string()
+
+
+@both
+def test_columns_give_the_model_of_the_same_numbers(library):
+    def from_columns(gang):
+        training = maker(library)(gang, ["x", "odd"], "id", weight="w")
+        ref = {"ref": training} if library == "xgboost" else {}
+        return boost(
+            gang, library, training, maker(library)(gang, ["x", "odd"], "id", share="validation", **ref)
+        )
+
+    def by_hand(gang):
+        share, make = gang.share(), xgb.QuantileDMatrix if library == "xgboost" else lgb.Dataset
+        if library == "xgboost":
+            dl.xgboost.connect(gang)
+        training = make(np.c_[share["x"], share["odd"]], share["id"], weight=share["w"])
+        return boost(gang, library, training, row_by_row=True)
+
+    made, own = (
+        dl.train(fit, rows(), validation=rows().limit(1), workers=2) for fit in (from_columns, by_hand)
+    )
+    assert made.values == own.values and made.metrics.width == 2
+
+
+@both
+def test_what_the_user_has_made_or_changed_is_refused_on_several_workers(library):
+    def fit(gang):
+        make, own = maker(library), xgb.DMatrix if library == "xgboost" else lgb.Dataset
+        changed, share = make(gang, "x", "id"), gang.share()
+        changed.set_label(share["id"] - share["id"].mean())
+        for sets in [own(share["x"], share["id"])], [changed], [make(gang, "x", "id"), own(share["x"])]:
+            with pytest.raises(dl.PlanError, match=rf"drumline\.{library}\..*row_by_row=True"):
+                boost(gang, library, *sets)
+        with pytest.raises(dl.PlanError, match=r"your objective.*row_by_row=True"):
+            boost(gang, library, make(gang, "x", "id"), objective=print)
+        for name, why in ("text", "neither numbers"), ("absent", "no column 'absent'"):
+            with pytest.raises(dl.PlanError, match=why):
+                make(gang, ["x", name], "id")
+        return True
+
+    assert dl.train(fit, rows(), workers=2).values == [True, True]
+
+
+@both
+def test_a_resume_knows_such_a_matrix_with_any_workers(library):
+    def run(rounds, column="odd", odd=1, **options):
+        def fit(gang):
+            boost(gang, library, maker(library)(gang, column, "id"), rounds=rounds)
+
+        return dl.train(fit, rows(odd), name=library, resume=rounds > 1, **options).steps
+
+    run(1, workers=2)
+    with pytest.raises(dl.ResumeError, match="features"):
+        run(2, "even", workers=1, changed=["workers"])
+    with pytest.raises(dl.ResumeError):
+        run(2, odd=0, workers=1, changed=["workers"])
+    assert run(2, workers=1, changed=["workers"]) == 2
