@@ -1,5 +1,6 @@
 """Numbers that each rank has made of a column in a way of its own are refused, and sound ones are not."""
 
+import re
 import sys
 
 import cloudpickle
@@ -108,12 +109,12 @@ def test_a_resume_must_name_other_features_or_labels(kind):
             fit, rows, **{"workers": 2, "name": f"edited-{kind}", "resume": rounds > 2} | options
         ).steps
 
+    unknown = ["features"] * (kind == "quantile")  # Other labels or workers hide an edit of its bins.
     run(2)
     with pytest.raises(dl.ResumeError, match=r"changed=\['features'\]"):
         run(3, ("hour", "km"))
-    with pytest.raises(dl.ResumeError, match=r"changed=\['labels'\]"):
+    with pytest.raises(dl.ResumeError, match=re.escape(f"changed={[*unknown, 'labels']}")):
         run(3, unit=60)
-    unknown = ["features"] * (kind == "quantile")  # Its bins cannot be compared then.
     assert run(3, workers=1, changed=["workers", *unknown]) == 3
     assert run(4, unit=60, workers=1, changed=["labels", *unknown]) == 4
 

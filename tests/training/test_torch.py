@@ -117,7 +117,7 @@ def test_sparse_gradients_stay_sparse_and_equal_the_dense_mean(connected):
             if len(ids):
                 rows = torch.nn.functional.embedding(ids % 3, module[2], sparse=sparse)
                 (table(ids) + tied(ids) + rows + tied.weight.sum()).mean().backward()
-            average_gradients(gang, module)
+            average_gradients(gang, module, weight=len(ids))
             return [table.weight.grad, tied.weight.grad, module[2].grad]
 
         results = []

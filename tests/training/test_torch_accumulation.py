@@ -213,7 +213,7 @@ def with_lightning(gang, way, began_in=None):
             if way == "automatic":
                 return self.weight * ids.mean()
             is_due, optimiser = number % 4 == 3 or self.trainer.is_last_batch, self.optimizers()
-            with optimiser.toggled_model(sync_grad=is_due):
+            with optimiser.toggle_model(sync_grad=is_due):
                 if is_due or way == "manual":
                     self.manual_backward(self.weight * ids.mean() / 4)
             if is_due:

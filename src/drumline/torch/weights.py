@@ -6,8 +6,8 @@ from typing import NoReturn
 import torch
 
 from drumline.training.member.handle import Gang
+from drumline.training.member.loop.gradient_weights import WINDOW
 
-_WINDOW = "_averaged_in"  # As a module's attribute, it is carried across a restart.
 ADVICE = (
     "Multiply each batch's loss by gang.batch_weight, and pass weighted=True to average_gradients or, under "
     "DDP, leave out weigh_by_rows"
@@ -40,7 +40,7 @@ def refuse_several(gang: Gang, advice: str) -> NoReturn:
 
 def follows_empty_batch(gang: Gang, module: torch.nn.Module) -> bool:
     """Whether a loss has had a weight of zero since the module was last averaged."""
-    return bool(gang._tracker.gradient_weights.empty_in >= vars(module).get(_WINDOW, 0))
+    return bool(gang._tracker.gradient_weights.empty_in >= vars(module).get(WINDOW, 0))
 
 
 def refuse_nan(parameters: Iterable[torch.Tensor]) -> None:
@@ -56,8 +56,8 @@ def _mark(module: torch.nn.Module, window: int) -> int:
     """Return the window of its last averaging. A container that is made anew goes by what it holds."""
     children = list(module.children())
     is_container = not list(module.parameters(recurse=False))
-    of_children = min((vars(each).get(_WINDOW, 0) for each in children), default=0) if is_container else 0
-    last: int = max(vars(module).get(_WINDOW, 0), of_children)
+    of_children = min((vars(each).get(WINDOW, 0) for each in children), default=0) if is_container else 0
+    last: int = max(vars(module).get(WINDOW, 0), of_children)
     for each in module, *children:
-        vars(each)[_WINDOW] = window
+        vars(each)[WINDOW] = window
     return last

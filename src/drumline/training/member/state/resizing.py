@@ -19,6 +19,7 @@ from drumline.training.member.carried.kinds import Globals, kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
 from drumline.training.member.determinism.polars_seeds import polars_state, set_polars_state
+from drumline.training.member.loop.gradient_weights import WINDOW
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.set_up.record import variable_named, written_name
 from drumline.training.member.state.snapshots import Snapshots
@@ -107,6 +108,7 @@ class Resizer:
 
     def _check_named(self, copied: set[str], leaves: dict[str, Leaf]) -> None:
         """What a trainer logs needs no naming. Nor do batch norm's averages, which DDP takes from rank 0."""
+        copied = {name for name in copied if not name.endswith(WINDOW)}
         calls = self._tracker.carrier.labelled_calls().items()
         spared = [label for label, call in calls if not is_users(call.frame.f_globals.get("__name__"))]
         of_trainer = any(
