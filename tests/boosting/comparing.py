@@ -1,9 +1,7 @@
 """Trains with the same arguments on a gang and with the library alone, on shares that are far from alike."""
 
-import sys
 from types import SimpleNamespace
 
-import cloudpickle
 import numpy as np
 import pytest
 
@@ -11,7 +9,6 @@ import drumline as dl
 
 xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 dl.xgboost, dl.lightgbm  # noqa: B018  Once they are imported here, members need not import them.
-cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
 ROWS = 3000
 CATEGORY = 4  # The column of one.

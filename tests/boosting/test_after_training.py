@@ -1,15 +1,12 @@
 """Once Drumline's `train` has returned, the library works on one rank's rows alone."""
 
 import re
-import sys
 
-import cloudpickle
 import pytest
 
 import drumline as dl
 from tests.boosting.comparing import lgb, table, train_with, xgb
 
-cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = pytest.mark.usefixtures("connected")
 
 

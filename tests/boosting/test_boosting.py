@@ -5,7 +5,6 @@ import json
 import uuid
 from pathlib import Path
 
-import cloudpickle
 import numpy as np
 import psutil
 import pytest
@@ -22,7 +21,6 @@ from tests.support.waiting import wait_for
 
 xgb, lgb = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 dl.xgboost, dl.lightgbm  # noqa: B018  Once they are imported here, members need not import them.
-cloudpickle.register_pickle_by_value(program)
 
 PROGRAM = Path(program.__file__)
 SAMPLED = {

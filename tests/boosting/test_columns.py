@@ -1,8 +1,5 @@
 """Several workers need matrices that Drumline has made from columns, unless the user vouches for others."""
 
-import sys
-
-import cloudpickle
 import numpy as np
 import polars as pl
 import pytest
@@ -10,7 +7,6 @@ import pytest
 import drumline as dl
 from tests.boosting.comparing import lgb, xgb
 
-cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = pytest.mark.usefixtures("connected")
 both = pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
 

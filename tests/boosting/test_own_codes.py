@@ -1,9 +1,7 @@
 """Numbers that each rank has made of a column in a way of its own are refused, and sound ones are not."""
 
 import re
-import sys
 
-import cloudpickle
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -13,7 +11,6 @@ import pytest
 import drumline as dl
 from tests.boosting.comparing import lgb, train_with, xgb
 
-cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = pytest.mark.usefixtures("connected")
 
 

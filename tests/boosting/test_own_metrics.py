@@ -1,15 +1,11 @@
 """A user's metric has the value that it has with the library alone, or is refused."""
 
-import sys
-
-import cloudpickle
 import numpy as np
 import pytest
 
 import drumline as dl
 from tests.boosting.comparing import ENDS, assert_equal, both, matrix, table, train_with, xgb
 
-cloudpickle.register_pickle_by_value(sys.modules[__name__])
 pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.filterwarnings("ignore::UserWarning")]
 each_library = pytest.mark.parametrize("library", ["lightgbm", "xgboost"])
 SMALL = {"lightgbm": {"min_data_in_leaf": 1, "min_sum_hessian_in_leaf": 8}, "xgboost": {}}
