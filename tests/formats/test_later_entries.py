@@ -33,11 +33,11 @@ def saved(monkeypatch):
     return msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes], bytes])
 
 
-def test_all_six_fields_of_the_gradients_weights_come_back(saved):
+def test_the_gradients_weights_come_back_from_six_fields(saved):
     stored = Tracker(*saved[:2])._process_state_in(saved[0])["gradient weights"]
     (weights := GradientWeights()).restore(stored)
     assert (len(stored), weights._pending_rows, weights._rows_before) == (6, 20, 10)
-    assert (weights._had_pass, weights._is_past_first, weights.windows) == (True, True, 1)
+    assert (weights.has_several, weights.windows) == (True, 1)
 
 
 def test_the_records_of_set_up_still_match(saved):

@@ -1,6 +1,5 @@
 """`break`, `return` and a held iterator end a loop cleanly."""
 
-import numpy as np
 import pytest
 
 import drumline as dl
@@ -59,15 +58,14 @@ def test_a_half_read_validation_pass_does_not_weigh_later_gradients():
         next(held := gang.validation(3))
         model, means = torch.nn.Linear(1, 1), []
         for epoch in gang.epochs(1):
-            for i, batch in enumerate(epoch.batches(4)):
+            for batch in epoch.batches(4):
                 model.weight.grad = torch.tensor([[float(gang.rank)]])
                 means.append(len(batch["id"]))
-                if i == 1:
-                    average_gradients(gang, model)
-        return model.weight.grad.item(), np.sum(means), held is not None
+                average_gradients(gang, model)
+        return model.weight.grad.item(), means[-1], held is not None
 
     (mean, first, _), (_, second, _) = dl.train(fit, dl.range(13), validation=dl.range(20), workers=2).values
-    assert first != second and mean == pytest.approx(second / 13)
+    assert first != second and mean == pytest.approx(second / (first + second))
 
 
 def test_with_no_data_a_loop_that_was_left_is_over():

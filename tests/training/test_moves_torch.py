@@ -30,11 +30,11 @@ def fit(gang):
             if not os.path.exists(released):
                 sum(range(1_000_000))
             x = torch.from_numpy(batch["id"]).float().sin()[:, None]
-            (loss := (model(x) - x).square().mean()).backward()
+            (loss := (model(x) - x).square().mean() * gang.batch_weight).backward()
             losses.append(loss.item())
             if index % 3 == 0:
                 if kind != "ddp":
-                    drumline.torch.average_gradients(gang, model)
+                    drumline.torch.average_gradients(gang, model, weighted=True)
                 optimiser.step(), schedule.step(), optimiser.zero_grad()
     return [each.tolist() for each in model.parameters()], sum(losses)
 

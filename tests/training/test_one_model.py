@@ -71,7 +71,7 @@ def torch_fit(kind, drifts_from=None, name=None, begins_apart=False, declares=Fa
                 wrapped(torch.from_numpy(batch["id"]).float()[:, None]).square().mean().backward()
                 if gang.step >= 4:  # The first checkpoint comes before any averaging.
                     if kind == "averaged":
-                        average_gradients(gang, model)
+                        average_gradients(gang, model, weight=gang.batch_rows)
                     optimiser.step()
                     optimiser.zero_grad()
                 if drifts_from is not None and gang.step >= drifts_from:

@@ -101,7 +101,7 @@ def test_a_restart_between_averagings_keeps_the_weights(connected):
 
     result = dl.train(fit, dl.range(9), workers=2, checkpoint_every=1)
     assert result.generations == 2
-    assert result.values == [[pytest.approx(4 * 1 / 2 + 2 * 1 / 3 + 2 * 1 / 2)]] * 2
+    assert result.values == [[3]] * 2  # Rank 1 has half of six batches, and none of two.
 
 
 def test_sparse_gradients_stay_sparse_and_equal_the_dense_mean(connected):

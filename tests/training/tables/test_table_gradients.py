@@ -63,12 +63,25 @@ def test_dropped_gradients_and_skipped_or_frozen_steps_leave_a_table_alone(way):
                         (loss_of(wrapped, ids) / 2).backward()
                     used.append(ids.tolist())
                 if way != "DDP":
-                    dt.average_gradients(gang, model)
+                    dt.average_gradients(gang, model, weight=gang.batch_rows)
                 optimiser.step()
                 model.requires_grad_(True)
         return used
 
     check_against_pytorch(f"skips-{way}", dl.train(fit, rows(), workers=2, name=f"skips-{way}").values)
+
+
+def test_a_table_takes_no_other_weight_than_rows():
+    def fit(gang):
+        model = embedding(gang)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(8):
+                with pytest.raises(RuntimeError, match="cannot accumulate"):
+                    gang.batch_weight  # noqa: B018
+                dt.average_gradients(gang, model, weight=0.5)
+
+    with pytest.raises(ValueError, match="a table weighs each rank by its rows"):
+        dl.train(fit, rows(), workers=2)
 
 
 @pytest.mark.parametrize(
