@@ -23,21 +23,13 @@ def digest_batches(gang):
     return digest.hexdigest()
 
 
-def draw_and_average(gang):
-    """All is exact, so any machine gives the same."""
+def draw(gang):
     import torch
 
-    from drumline.torch import average_gradients
-
-    module = torch.nn.ParameterList([torch.zeros(1)])
     seen = [torch.randint(10**9, ()).item()]
     for epoch in gang.epochs(1):
         for _ in epoch.batches(4):
             seen.append(torch.randint(10**9, ()).item())
-            if gang.step == 1:
-                module[0].grad = torch.tensor([float(gang.rank)])
-                average_gradients(gang, module)
-                seen.append(module[0].grad.item())
     return seen
 
 
@@ -49,7 +41,7 @@ def observe():
         "struct": (digest_batches, ids.select(pl.struct("id", half=c("id") / 2))),
     }
     if importlib.util.find_spec("torch"):
-        runs["torch"] = draw_and_average, dl.range(13)
+        runs["torch"] = draw, dl.range(13)
     return {name: dl.train(fit, rows, workers=2, seed=7).values for name, (fit, rows) in runs.items()}
 
 
