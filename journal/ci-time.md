@@ -66,10 +66,10 @@ A fifth of the tests of 13 mixed files took 656 s. The interpreter had 69% of th
 | Poll the status without a command | 7% of that sample | Waiting tests would react sooner, which changes the timing of faults |
 | Share more clusters | A cluster's imports take 3.7 s | Nearly all tests that killed only their program were those of replay. Almost all of the rest break a machine |
 | An interpreter that was built with `--enable-optimizations`, as Debian's is and pyenv's is not | 78 against 86, and 90 against 97 | The whole suite has not been run on it. `PYTHON=/usr/bin/python3` chooses it for a new `.venv` |
-| More workers | | The cores were already busy, and fault tests fail under more load |
-| Run the version checks elsewhere | `check-versions newest` takes 415 s, in under six minutes | They end long before the tests |
+| More workers | | The cores were already busy with 24 |
+| Run the other checks elsewhere | `check-versions newest` takes 415 s, in under six minutes, and `check-packaging` 136 s, in one | They end long before the tests |
 
 ### The newcomer's command
 
-`scripts/test-core` took 204 s, with 40 to install, as a user without rights on four cores of a busy host. It leaves out the simulator's planted defects, which take
-longer than its 1,000 seeds, and the tests of the controllers' records, most of which need etcd.
+`scripts/test-core` took 204 s, with 40 to install, as a user without rights on four cores of a busy host. It leaves out the simulator's planted defects,
+and the tests of the controllers' records, most of which need etcd.
