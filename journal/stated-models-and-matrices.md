@@ -18,3 +18,8 @@ With `matrix` and `dataset`, no code of the user's lies between the share and th
 A matrix whose labels or weights were set afterwards counts as the user's own.
 
 A resume knows such a matrix by the dataset's fingerprint, the columns' names and their sums. For a `QuantileDMatrix` of the user's, bins that cannot be compared now count as an edit.
+
+On two workers and a busy host, one run of each took as long as reading the share and making the matrix by hand: for 2 million rows of 10 features, 2.2 s against 2.3 for XGBoost, and 0.12 s against 0.14 for LightGBM.
+
+The boosting tests already shared clusters. Their time went into a helper module that was registered to be pickled by value, and that each member then imported and pickled for its digests:
+1.1 s of CPU time for each member, and 0.13 s once it is imported by name.

@@ -87,3 +87,13 @@ def test_a_resume_knows_such_a_matrix_with_any_workers(library):
     with pytest.raises(dl.ResumeError):
         run(2, odd=0, workers=1, changed=["workers"])
     assert run(2, workers=1, changed=["workers"]) == 2
+
+
+def test_a_matrix_to_evaluate_on_takes_its_references_bins_and_types():
+    def fit(gang):
+        training = dl.xgboost.matrix(gang, "x", "id", max_bin=8, feature_types=["c", "q"])
+        held = dl.xgboost.matrix(gang, "x", "id", share="validation", ref=training)
+        dl.xgboost.train(gang, {"max_bin": 8}, training, 2, evals=[(held, "held")])
+        return held.feature_types
+
+    assert dl.train(fit, rows(), validation=rows(), workers=2).values[0] == ["c", "q"]
