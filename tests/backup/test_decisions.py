@@ -16,7 +16,6 @@ from drumline.control.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, BackupProgress, RunCopy, RunHistory
-from drumline.protocol.call_messages import ReturnRun
 from drumline.protocol.control_messages import DeleteCheckpoint, FailRun, FindCheckpoint, OpenRun, RemoveNode
 from drumline.protocol.job_log_messages import LogFailed
 from drumline.protocol.metric_history import MetricHistory
@@ -381,19 +380,3 @@ def test_a_copy_that_keeps_failing_is_one_event_and_is_forgiven_once_it_works(cl
     program.commit(run, 30, final=True).result()
     cluster.answer(cluster.await_backup(run))
     assert cluster.backup.steps() == [(1, 30)]
-
-
-@pytest.mark.parametrize("retries", [1, 2])
-def test_a_run_that_a_retry_returned_is_the_newest_on_a_new_cluster_too(cluster, retries):
-    program = cluster.program()
-    first, second = (
-        cluster.answer(program.send(OpenRun(program.caller, at, "model", 1, 1, {}, False))) for at in (0, 1)
-    )
-    for run in first, second:
-        program.admit(run).result(), program.commit(run, 1, final=True).result(), cluster.work()
-    for index, run in enumerate([first, second][:retries]):
-        program.call(ReturnRun(program.caller, run.id))
-        awaited = program.send(AwaitBackup(program.caller.job, index))
-        assert not awaited.done
-        cluster.answer(awaited)
-    assert Cluster(cluster.backup).meaning("model")[0].owner == run.id

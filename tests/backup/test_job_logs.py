@@ -9,7 +9,7 @@ from drumline.backup.places import Folder
 from drumline.control.backup.failures import PATIENCE_S
 from drumline.control.backup.job_logs import HANDOVER_S, MOST_PARTS
 from drumline.errors import ClusterUnavailableError, Error
-from drumline.protocol.backup_messages import BeginOnce, NextBackupOrder
+from drumline.protocol.backup_messages import NextBackupOrder
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall
 from drumline.protocol.control_messages import CancelJob, DriverEnded, GetRun, OpenRun
 from drumline.protocol.job_log_messages import log_secret
@@ -182,14 +182,6 @@ def test_a_job_that_failed_under_an_earlier_release_gets_its_log_too(cluster):
     cluster.backup.logs.clear()
     cluster.restart_controller(), sync(cluster)
     assert notes(begin(Cluster(cluster.backup))) == [b"once"]
-
-
-def test_a_key_that_called_once_is_refused_if_the_backup_has_no_log_of_it(cluster):
-    first = begin(cluster)
-    assert cluster.answer(first.send(BeginOnce(first.caller)))
-    cluster.backup.logs.clear()  # As 0.6.0 left it.
-    second = begin(new := Cluster(cluster.backup))
-    assert not new.answer(second.send(BeginOnce(second.caller)))
 
 
 NIGHT = """

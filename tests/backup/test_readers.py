@@ -4,7 +4,7 @@ import pytest
 
 from drumline.control.backup.failures import SYNC_PATIENCE_S
 from drumline.errors import ClusterUnavailableError, GangRefusedError, ResumeError
-from drumline.protocol.backup_messages import BackupProgress, BeginOnce, ClaimBackup, RestoreCopy
+from drumline.protocol.backup_messages import BackupProgress, ClaimBackup, RestoreCopy
 from drumline.protocol.control_messages import DeleteCheckpoint, FindCheckpoint, OpenRun
 from tests.backup.test_decisions import Backup, Cluster, _distinct_cluster_ids  # noqa: F401
 from tests.backup.test_evidence import step
@@ -25,13 +25,11 @@ def test_a_superseded_copy_goes_only_once_nodes_hold_its_run(owner):
     assert new.answer(new.send(FindCheckpoint("r1"))).holders
 
 
-@pytest.mark.parametrize("action", ["once", "reserve", "a wrong resume", "too large a gang"])
+@pytest.mark.parametrize("action", ["reserve", "a wrong resume", "too large a gang"])
 def test_what_begins_no_run_claims_nothing(owner, action):
     reader = Cluster(owner.backup)
     caller = (program := reader.submitted(key="scores")).caller
-    if action == "once":
-        assert reader.answer(program.send(BeginOnce(caller)))
-    elif action == "reserve":
+    if action == "reserve":
         program.admit(
             reader.answer(program.send(OpenRun(caller, 0, None, 1, 1, {}, False, is_group=True)))
         ).result()

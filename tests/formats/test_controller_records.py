@@ -32,7 +32,7 @@ RUN = schema.RunRecord(
 RECORDS_OF_0_5 = [
     schema.JobRecord("j1", "owner", "night.py", None, nonce="nonce"),
     schema.KeyRecord("digest", "work", has_finished=True),
-    replace(RUN, ranked_at=150.0, may_reopen=True, may_replace=True),
+    replace(RUN, ranked_at=150.0, may_reopen=True),
 ]
 
 

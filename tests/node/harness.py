@@ -10,7 +10,6 @@ import pickle
 import signal
 import subprocess
 import sys
-import time
 
 import msgspec
 import psutil
@@ -20,7 +19,7 @@ from drumline.node.config import NodeConfig
 from drumline.protocol import control_messages as control
 from drumline.protocol import node_messages as messages
 from drumline.protocol.build import BUILD
-from drumline.protocol.call_messages import ListCalls, ReadClock
+from drumline.protocol.call_messages import GetCleanEnds, ListCalls, NoteCall
 from drumline.protocol.control_messages import ListNodes
 from drumline.protocol.types import Artifact, Caller, Lease
 from drumline.rpc.auth import Gate
@@ -74,9 +73,9 @@ class Rig:
         for kind in (control.Heartbeat, control.LeaseEnded, control.DriverEnded, control.CopyLost):
             routes.add(kind, self._hear)
         routes.add(messages.UnnotedCopies, self._hear)
-        for kind in control.Attach, ListNodes, ListCalls:  # A later attempt first reads its job's log.
+        for kind in control.Attach, ListNodes, ListCalls, GetCleanEnds:  # A program reads its job's log.
             routes.add(kind, lambda *_: [])
-        routes.add(ReadClock, lambda *_: time.time())
+        routes.add(NoteCall, lambda *_: None)
         self.server = serve(Gate(KEY, "127.0.0.1"), routes)
 
     def _hear(self, link, request):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.node_messages import DriverOrder, HoldArtifact, ReadLog
-from drumline.protocol.types import Caller, Program
+from drumline.protocol.types import NONCE_VARIABLE, RELEASE, RELEASE_VARIABLE, Caller, Program
 from tests.node.harness import CALLER, artifact_of, is_gone, until, with_rig
 
 WAITING = "import subprocess; subprocess.run(['sleep', '600'])"
@@ -23,9 +23,9 @@ async def order_for(node, source, *arguments):
         files.writestr("helper.py", "WORD = 'hello'")
     artifact, parts = artifact_of(archive.getvalue(), owner="program")
     await node.call(HoldArtifact(None, artifact, parts))
-    return DriverOrder(
-        CALLER, Program(artifact, "main.py", list(arguments), str(node.rig.folder)), [node.info]
-    )
+    variables = {NONCE_VARIABLE: "nonce", RELEASE_VARIABLE: str(RELEASE)}
+    program = Program(artifact, "main.py", list(arguments), str(node.rig.folder), variables)
+    return DriverOrder(CALLER, program, [node.info])
 
 
 async def driver_and_child(node):

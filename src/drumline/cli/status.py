@@ -150,7 +150,7 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
             job.name,
             job.state,
             job.node,
-            max(len(job.attempt_nodes) - 1, 0),
+            job.restarts,
             job.exit_code,
             job.waiting_for or (job.error if job.exit_code is None else None),
         )

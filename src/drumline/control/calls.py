@@ -19,6 +19,9 @@ class CallNotes:
 
     def note(self, request: NoteCall) -> None:
         job = self._jobs.current(request.caller).record
+        if request.exit_means not in (None, job.exit_means):  # First, as a crash may keep only one write.
+            job.exit_means = request.exit_means
+            self._outbox.save(job)
         if request.pins not in (None, job.is_pinned):
             job.is_pinned = bool(request.pins)
             self._outbox.save(job)
@@ -39,7 +42,7 @@ class CallNotes:
             calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, state)
         listed, size = [], 0
         for index in sorted(calls):
-            if index >= request.start and size < LISTED_BYTES:
+            if request.start <= index < request.stop and size < LISTED_BYTES:
                 listed.append(calls[index])
                 size += len(calls[index].note or b"")
         return listed

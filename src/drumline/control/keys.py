@@ -37,17 +37,6 @@ class Keys:
         record = self._records.get(_digest(job.user_key))
         return bool(record and record.has_finished)
 
-    def begin_once(self, job: JobRecord) -> str | None:
-        """Returns the backup's name for this fact, or None if another job with that key came first.
-
-        It is kept like a finished key, so that it outlasts the job's log.
-        """
-        record = KeyRecord(_digest(["once", job.user_key]), _digest(job.nonce), has_finished=True)
-        if self._records.get(record.id, record) != record:
-            return None
-        self._add(record)
-        return f"{record.id}-{record.work}"
-
     def adopt(self, names: Iterable[str]) -> None:
         for key, _, work in (name.partition("-") for name in names):
             if key not in self._records:

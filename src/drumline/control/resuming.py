@@ -6,7 +6,7 @@ from drumline.control.effects import NotYet
 from drumline.control.generations import GangRun
 from drumline.control.jobs import Jobs
 from drumline.control.schema import RunRecord, number_of
-from drumline.errors import Error, ResumeError
+from drumline.errors import ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
     DATASET_VERSION_VARIABLE,
@@ -40,7 +40,6 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     named = oldest_first(gang for gang in runs.values() if gang.record.name == request.name)[::-1]
     named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
     if any(gang.record.state == "finished" for gang in named):
-        named = [gang for gang in named if gang.record.state == "finished" or not gang.record.may_replace]
         wanted = {"finished"} if request.prefers_finished else {"finished", "open"}
         # A resumed run has another's checkpoint until it saves its own.
         named = [
@@ -60,30 +59,6 @@ def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
     """Those of a name that a resume could mean, the newest last."""
     named = oldest_first(gang for gang in runs.values() if gang.record.name == name)
     return [gang for gang in named if gang.record.generations and not gang.record.deleted]
-
-
-def may_be_repeated(runs: dict[str, GangRun], jobs: Jobs, name: str | None) -> bool:
-    """Whether a child process has trained that name in an earlier attempt of a running job."""
-    named = (gang.record for gang in runs.values() if gang.record.name == name)
-    parents = ((run, jobs.running.get(run.parent or "")) for run in named)
-    return any(parent and parent.record.attempt != run.parent_attempt for run, parent in parents)
-
-
-def check_child(runs: dict[str, GangRun], jobs: Jobs, job: str, new: OpenRun | RunRecord) -> None:
-    """Raises if a child process that runs again might start from its own result."""
-    if not (parent := jobs.all.get(new.parent or "")):
-        return
-    named, present = [gang.record for gang in trained(runs, new.name)], (new.parent, parent.record.attempt)
-    earlier = [run for run in named if (run.parent, run.parent_attempt) != present]
-    loaders = jobs.all[job].record, parent.record
-    has_loaded = any(each.loaded.get(run.id) == each.attempt for run in earlier for each in loaders)
-    for run in earlier:
-        if has_loaded and (run.parent, run.command, run.state) == (new.parent, new.command, "finished"):
-            raise Error(  # A load's `ResumeError` would mean that there is no model yet.
-                f"a child process finished run {run.id} of {run.name!r} in an earlier attempt, and this one "
-                "may be the same, and might start from that result. To go on now, submit what is left as a "
-                "new job. In future, start each child in dl.once, with arguments of its own"
-            )
 
 
 def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunRecord:

@@ -118,20 +118,9 @@ class Runs:
             if record.generations or record.restored
         )
 
-    def _note_load(self, run: RunRecord, *jobs: str | None) -> None:
-        if resuming.may_be_repeated(self.all, self._jobs, run.name):
-            for job in (self._jobs.running[id].record for id in jobs if id in self._jobs.running):
-                if job.loaded.get(run.id) != job.attempt:
-                    job.loaded[run.id] = job.attempt
-                    self._outbox.save(job)
-
     def reply_checkpoint(self, call: RequestId, request: FindCheckpoint) -> None:
         self._outbox.confirm_term()
         gang = resuming.find(self.all, request)
-        if gang and (job := self._jobs.job_of(call.peer)):
-            self._note_load(gang.record, job, request.child_of)
-            for own in (each.record for each in self.of_job(job) if each.record.state == "open"):
-                resuming.check_child(self.all, self._jobs, job, own)
         self._generations.reply_with_saved(call, gang, lambda saved: saved)
 
     def open(self, request: OpenRun) -> GangRun:
@@ -155,8 +144,6 @@ class Runs:
         record = RunRecord(self._new_id(request), job, request.index, request.name, *shape, saved)
         record.memory, record.slots_asked = need.memory, request.slots_per_worker
         record.processor, record.started_at = processor, self._events.wall_clock()
-        earlier = {(each.record.name, each.record.state) for each in self.of_job(job)}
-        record.may_replace = request.caller.attempt > 0 and (request.name, "finished") in earlier
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         record.parent = request.parent
@@ -177,8 +164,6 @@ class Runs:
         if request.workers < 1 or request.slots_per_worker < 1:
             raise GangRefusedError("a gang needs at least one worker, and each worker at least one slot")
         resumed = resuming.to_resume(self.all, self._jobs, request) if request.resume else None
-        if not resumed:
-            resuming.check_child(self.all, self._jobs, request.caller.job, request)
         fewest = request.min_workers or request.workers
         if reason := misfit(fewest, self._need_of(request), self._membership.could_return()):
             raise GangRefusedError(reason)

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from drumline.control.records.interface import RecordsError
 from drumline.protocol.backup_messages import RunVersion
+from drumline.protocol.call_messages import ExitMeaning
 from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.needs import Need
@@ -95,10 +96,10 @@ class JobRecord(Record):
     was_lost: bool = False  # With its cluster, at some time before `ended_at`.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
     last_heard_at: float | None = None  # If its program ended while no controller led.
-    # Of names that a child may train again, the runs that it or its children loaded, and in which attempt.
-    loaded: dict[str, int] = {}
     is_abandoned: bool = False  # Its series has gone on without it.
     is_pinned: bool = False  # As its attempt's last `NoteCall` said.
+    exit_means: ExitMeaning | None = None  # Likewise.
+    clean_ends: list[int] = []  # The attempts that had a sequel, which is no restart.
 
     @property
     def series(self) -> str:
@@ -170,7 +171,6 @@ class RunRecord(Record):
     may_reopen: bool = False  # It has failed, and goes on if a call of its job's retry comes back to it.
     opener: str | None = None  # The lease of the worker that drives it, unless the program does.
     parent: str | None = None  # The submitted job whose child process began it.
-    may_replace: bool = False  # Its job was started again, and has a finished run of its name.
     processor: str | None = None  # The one kind that its checkpoint, or else its newest generation, had.
     running: int | None = None  # Set by 0.3.0, if the generations after this one were only on trial.
     started_at: float | None = None

@@ -15,7 +15,7 @@ from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder, RestoreRun
-from drumline.protocol.call_messages import ListCalls, NoteCall, ReadClock, ReturnRun
+from drumline.protocol.call_messages import GetCleanEnds, ListCalls, NoteCall
 from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import (
     CouldSpread,
@@ -41,7 +41,6 @@ NEEDS_CURRENT_RECORDS = (
     messages.FinishUnchanged,
     ListCalls,
     NoteCall,
-    ReturnRun,
     NextBackupOrder,
     AwaitBackup,
     RestoreRun,
@@ -96,8 +95,7 @@ class ProgramService:
             EndReplica: answering(moves.end_replica),
             CouldSpread: answering(moves.could_spread),
             NoteMove: answering(moves.note),
-            ReadClock: answering(lambda _: state.events.wall_clock()),
-            ReturnRun: answering(lambda request: runs.note_returned(run_of(request))),
+            GetCleanEnds: answering(lambda request: jobs.current(request.caller).record.clean_ends),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
             messages.NextRank: answering(lambda request: runs.next_rank(request.above)),
             messages.RemoveNode: answering(self._remove_node),

@@ -158,6 +158,7 @@ class StatusBoard:
             timed_out=record.timed_out,
             lacks_program=self._jobs.lacks_program(record),
             first_attempt=record.first_attempt,
+            restarts=sum(each not in record.clean_ends for each in range(len(record.attempt_nodes) - 1)),
             is_submitted=record.program is not None,
         )
 

@@ -10,10 +10,10 @@ from drumline.control.schema import number_of
 from drumline.control.state import ClusterState
 from drumline.protocol import control_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, RestoreRun
-from drumline.protocol.call_messages import ListCalls, NoteCall, ReturnRun
+from drumline.protocol.call_messages import GetCleanEnds, ListCalls, NoteCall
 from drumline.protocol.types import Caller
 
-_OF_OWN_JOB = messages.Commit, messages.FinishUnchanged, ListCalls, NoteCall, ReturnRun
+_OF_OWN_JOB = messages.Commit, messages.FinishUnchanged, ListCalls, NoteCall, GetCleanEnds
 
 
 class Vouching:

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from drumline.protocol.job_log_messages import LogOrder, LogOutcome
 from drumline.protocol.metric_history import MetricHistory
-from drumline.protocol.types import Artifact, Caller, NodeInfo
+from drumline.protocol.types import Artifact, NodeInfo
 from drumline.rpc.frames import Request
 
 UNCLAIMED = "unclaimed"  # The id of a backup that has copies, but neither an id nor a claim.
@@ -196,12 +196,6 @@ class AwaitRemoval(Request[None], id=1509):
 
 class AwaitKeys(Request[None], id=1510):
     """Answers once the keys of finished jobs are in the backup. Raises if writing them keeps failing."""
-
-
-class BeginOnce(Request[bool], id=1520):
-    """Answers once any backup shows that the job calls `once`. False if another job with its key has."""
-
-    caller: Caller
 
 
 class SyncBackup(Request[str | None], id=1511):

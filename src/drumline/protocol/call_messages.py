@@ -1,4 +1,4 @@
-"""The controller's log of a submitted program's calls, by which a later attempt finds its own again."""
+"""The controller's log of what a submitted job has begun and ended."""
 
 import re
 import shlex
@@ -13,6 +13,8 @@ from drumline.rpc.frames import Request
 # No new run may have such a name. Private clusters add their folder, since each counts from r1.
 RUN_ID = re.compile(r"(?P<id>r\d+)(?:@(?P<folder>cluster-\w+))?")
 LISTED_BYTES = 16 << 20
+# After "sequel", an attempt's exit code 0 starts the next one. After "stop", any code finishes the job.
+ExitMeaning = Literal["sequel", "stop"]
 
 
 class KeyFinishedError(Error):
@@ -49,6 +51,7 @@ class NoteCall(Request[None], id=201):
     index: int
     note: bytes
     pins: bool | None = None  # Whether, from now on, the attempt does what no later one could take over.
+    exit_means: ExitMeaning | None = None
 
 
 class ListCalls(Request[list[LoggedCall]], id=202):
@@ -56,14 +59,10 @@ class ListCalls(Request[list[LoggedCall]], id=202):
 
     caller: Caller
     start: int = 0  # The lowest index.
+    stop: int = 2**63  # Above the highest.
 
 
-class ReadClock(Request[float], id=211):
-    """The leader's wall clock."""
-
-
-class ReturnRun(Request[None], id=203):
-    """A retry's `train` is returning this finished run, which so becomes its job's newest of that name."""
+class GetCleanEnds(Request[list[int]], id=212):
+    """The job's attempts that had a sequel, and exited with 0."""
 
     caller: Caller
-    run: str

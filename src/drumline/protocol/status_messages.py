@@ -172,6 +172,7 @@ class JobStatus(Struct):
     retried_at: float | None = None  # When its last retry began. `started_at` is of its first try.
     is_submitted: bool = False
     series: str | None = None
+    restarts: int = 0  # Its attempts that followed a loss or a failure. Each step has an attempt too.
 
 
 class GangStatus(Struct):

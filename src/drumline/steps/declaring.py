@@ -1,14 +1,27 @@
 """`step` and `stop`."""
 
+import atexit
 import inspect
+import os
+import sys
 from collections.abc import Callable
 from functools import partial
+from importlib import import_module
+from types import FunctionType
 from typing import Any, NamedTuple, NoReturn, overload
 
 from drumline.errors import Error
-from drumline.runtime.context import in_worker
+from drumline.runtime.context import in_worker, is_submitted, program
+from drumline.runtime.failures import outermost_frame
+from drumline.runtime.job_log import job_log
+from drumline.steps.progress import PROGRAM
+from drumline.steps.shared_values import values_named_by
 
-PROGRAM, ALL_RESULTS = "program", "done"
+ALL_RESULTS = "done"
+LEFT_EARLY = (
+    "the program has called sys.exit, so none of its steps has run. Let it run to its last line, or have a "
+    "step return dl.stop(code)"
+)
 
 
 class Step(NamedTuple):
@@ -21,7 +34,9 @@ class Stop(NamedTuple):
     code: int
 
 
-declared: dict[str, Step] = {}
+_declared: dict[str, Step] = {}
+_first_values: dict[str, dict[str, object]] = {}  # Of the variables that each step names, when declared.
+stops: list[Stop] = []  # Those that this process has made.
 
 
 @overload
@@ -38,22 +53,36 @@ def step(
     """
     if fn is None:
         return partial(step, repeatable=repeatable, name=name)
-    if in_worker():
-        raise Error("only the script's own process can declare a step")
-    name = name or fn.__name__
-    if name in declared or name in (PROGRAM, ALL_RESULTS):
+    name = getattr(fn, "__name__", None) if name is None else name
+    if not (callable(fn) and isinstance(name, str) and name.strip() and name.isprintable()):
+        raise TypeError('step takes a function, and a name if that has none, as in step(fn, name="load")')
+    if not isinstance(repeatable, bool):
+        raise TypeError(f"repeatable is True or False, not {repeatable!r}")
+    main = sys.modules["__main__"]
+    if getattr(sys.modules.get("__mp_main__"), "__name__", None) == "__mp_main__":
+        return partial(_refuse_call, name)  # A child of `multiprocessing` is importing the script.
+    if in_worker() or program.is_over or hasattr(sys, "ps1") or not getattr(main, "__file__", None):
+        raise Error(f"only a script's own process can declare a step, so declare {name!r} in the script")
+    if name in _declared or name in (PROGRAM, ALL_RESULTS):
         raise ValueError(f"the name {name!r} is taken. Give this step another with name=")
-    declared[name] = Step(fn, _results_for(name, fn), repeatable)
+    if inspect.iscoroutinefunction(fn) or inspect.isgeneratorfunction(fn) or inspect.isasyncgenfunction(fn):
+        raise TypeError(f"step {name!r} must be a plain function, without `async` or `yield`")
+    _refuse_after_effects()
+    declared = Step(fn, _results_for(name, fn), repeatable)
+    if not program.has_steps:
+        _await_end_of_program()
+    _declared[name], _first_values[name], program.has_steps = declared, values_named_by(fn), True
     return partial(_refuse_call, name)
 
 
 def _results_for(name: str, fn: Callable[..., Any]) -> tuple[str, ...]:
     takes = []
     for each in inspect.signature(fn).parameters.values():
-        if each.name in declared or each.name == ALL_RESULTS:
-            takes.append(each.name)
-        elif each.default is each.empty:
+        if each.default is not each.empty or each.kind in (each.VAR_POSITIONAL, each.VAR_KEYWORD):
+            continue
+        if each.name not in (*_declared, ALL_RESULTS) or each.kind is each.POSITIONAL_ONLY:
             raise TypeError(f"step {name!r} takes {each.name!r}, which names no earlier step")
+        takes.append(each.name)
     return tuple(takes)
 
 
@@ -61,8 +90,41 @@ def _refuse_call(name: str, *arguments: object, **options: object) -> NoReturn:
     raise Error(f"step {name!r} cannot be called. For its result, give a later step a parameter of that name")
 
 
+def _refuse_after_effects() -> None:
+    if program.has_acted:
+        raise Error("this program has itself written or trained, so it cannot have steps. Do that in a step")
+
+
+def _await_end_of_program() -> None:
+    if is_submitted():
+        job_log().add("declared", exit_means="sequel")  # Now not even `os._exit(0)` finishes the job.
+    else:
+        follow_program = import_module("drumline.steps.plain").follow_program  # That imports this module.
+        script = os.path.abspath(sys.modules["__main__"].__file__ or "")
+        atexit.register(follow_program, script, os.getpid(), [outermost_frame()])
+
+
+def declared_steps() -> dict[str, Step]:
+    """Once the script has run to its end."""
+    _refuse_after_effects()
+    codes = [each.fn.__code__ for each in _declared.values() if type(each.fn) is FunctionType]
+    for name, each in _declared.items():
+        if type(each.fn) is FunctionType and codes.count(each.fn.__code__) > 1:
+            now = values_named_by(each.fn)
+            for variable, value in _first_values[name].items():
+                if now.get(variable) is not value:
+                    raise Error(
+                        f"step {name!r} is one of a loop's, and would see only the last value of {variable}. "
+                        f"Give it the parameter {variable}={variable}"
+                    )
+    return _declared
+
+
 def stop(code: int = 0) -> Stop:
     """For a step to return: end the job with this exit code, and run no later step."""
     if not (isinstance(code, int) and 0 <= code <= 255):
         raise ValueError(f"an exit code is a whole number from 0 to 255, not {code!r}")
-    return Stop(code)
+    if in_worker() or not program.is_over:
+        raise Error("only a step can return dl.stop")
+    stops.append(made := Stop(int(code)))
+    return made

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from drumline.errors import Error
 from drumline.runtime import effects, stored
 from drumline.runtime.connecting import current_session, disconnect
+from drumline.runtime.context import is_submitted
 from drumline.runtime.job_log import Entry, JobLog
 from drumline.runtime.variables.api import using
 
@@ -40,7 +41,7 @@ def make_calls(step: str, returned: Any) -> Any:
         raise Error(f"step {step!r} has called dl.later, and must return that, and nothing else")
     if not isinstance(returned, _Later):
         return returned
-    token = effects.ending.set(step)
+    token = effects.ending.set(step if is_submitted() else "")
     try:
         return returned.call()
     finally:

@@ -1,158 +1,107 @@
-"""`steps`: functions that a program hands to the cluster, which runs each in a process of its own."""
+"""Calls one step, in a process that has run nothing else."""
 
+import atexit
+import builtins
+import contextlib
 import os
 import pickle
+import shutil
 import sys
-from collections.abc import Iterator
-from functools import partial
-from types import FunctionType, MappingProxyType, ModuleType
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
+from importlib.machinery import SourceFileLoader
+from types import MappingProxyType, ModuleType
 from typing import Any
 
-from drumline.data.logical.code_forms import code_form
-from drumline.data.logical.digests import Digester, _counts_by_name, _globals
-from drumline.errors import ResumeError
-from drumline.protocol.types import CHANGED_VARIABLE, NEXT_STEP, REDO_VARIABLE, SENT_VARIABLES
+from drumline.errors import Error
+from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime import effects, stored
-from drumline.runtime.connecting import disconnect
-from drumline.runtime.context import last_end
-from drumline.runtime.job_log import Entry, JobLog, job_log
-from drumline.runtime.variables.api import data_variables
-from drumline.steps import later
-from drumline.steps.declaring import ALL_RESULTS, Step, Stop, declared
+from drumline.runtime.context import is_submitted
+from drumline.steps import declaring
+from drumline.steps.declaring import ALL_RESULTS, Step
+from drumline.steps.shared_values import telling_changes
+
+NEVER_RETURNED = "step {!r} has ended its process, and never returned. To end the job, return dl.stop(code)"
 
 
-def hand_over() -> dict[str, Any]:
-    bodies = {name: stored.pickled(each, f"step {name!r}") for name, each in declared.items()}
-    parts = _Parts()
-    codes = {name: parts.of_step(name, each.fn) for name, each in declared.items()}
-    values = parts.values | {
-        f"{e.module}.{'.'.join(e.path)}": Digester().digest(e.value) for e in data_variables()[0]
-    }
-    values |= stored.sent_files
-    may_repeat = [name for name, each in declared.items() if each.is_repeatable]
-    fields = {"names": list(declared), "repeatable": may_repeat, "codes": codes, "values": values}
-    return fields | {"kept": _kept_by_redo(job_log(), fields), "body": stored.store(bodies, "the steps")}
+def say(text: str) -> None:
+    print(f"drumline: {text}", file=sys.stderr, flush=True)
 
 
-class _Parts(Digester):
-    """Digests the steps' code, and apart from it each value that they take from the program."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.values: dict[str, str] = {}
-        self._step = ""
-
-    def of_step(self, name: str, fn: Any) -> str:
-        self._step = name
-        self._digests.clear()
-        if isinstance(fn, partial):
-            self.values[f"{name}.arguments"], fn = Digester().digest([fn.args, fn.keywords]), fn.func
-        return self.digest(fn)
-
-    def _function(self, function: FunctionType) -> Iterator[Any]:
-        if _counts_by_name(function.__globals__.get("__name__")):
-            yield from super()._function(function)
-            return
-        yield code_form(function)
-        cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-        own = {f"{self._step}.{name}": cell.cell_contents for name, cell in cells}
-        own[f"{self._step}.{function.__name__}.defaults"] = function.__defaults__, function.__kwdefaults__
-        for name, value in (dict(_globals(function)) | own).items():
-            if isinstance(value, FunctionType | type | ModuleType):
-                yield value
-            else:
-                self.values[name] = Digester().digest(value)
+def new_main(script: str) -> ModuleType:
+    """Unlike `runpy`, it leaves the module in place for the program's threads and exit handlers."""
+    main = sys.modules["__main__"] = ModuleType("__main__")
+    vars(main).update(__file__=script, __loader__=SourceFileLoader("__main__", script), __builtins__=builtins)
+    sys.path.insert(0, os.path.dirname(script))
+    return main
 
 
-def _state(log: JobLog, plan: Entry, kind: str, name: str) -> Entry | None:
-    """A step's entry of that kind: since the steps were handed over, or kept from before."""
-    kept = [each for each in log.find(kind, step=name) if each.index in plan.fields["kept"]]
-    return next(reversed(kept + log.find(kind, plan.index, step=name)), None)
+@contextlib.contextmanager
+def ending_as_python_does() -> Iterator[None]:
+    """An error is shown from the user's first frame on, and ends the process."""
+    try:
+        yield
+    except (Exception, KeyboardInterrupt) as error:
+        frames, package = error.__traceback__, os.path.dirname(os.path.dirname(__file__)) + os.sep
+        while frames and frames.tb_frame.f_code.co_filename.startswith((package, contextlib.__file__)):
+            frames = frames.tb_next
+        sys.last_value = error.with_traceback(frames or error.__traceback__)
+        sys.excepthook(type(error), error, error.__traceback__)
+        sys.exit(130 if isinstance(error, KeyboardInterrupt) else 1)
 
 
-def finished(log: JobLog, plan: Entry) -> list[str]:
-    return [name for name in plan.fields["names"] if _state(log, plan, "done", name)]
+@contextlib.contextmanager
+def refusing_exit(name: str) -> Iterator[None]:
+    """Any `sys.exit` in a step is a failure."""
+    try:
+        yield
+    except SystemExit as ending:
+        sys.exit(ending.code or f"drumline: {NEVER_RETURNED.format(name)}")
 
 
-def _kept_by_redo(log: JobLog, new: dict[str, Any]) -> list[int]:
-    """The entries that stay. No step runs twice unnamed, and none is kept beside a change that is unnamed."""
-    if not (plans := log.find("steps")):
-        return []
-    plan, old = plans[-1], plans[-1].fields
-    redo, changed = (set(os.environ.get(each, "").split("\n")) for each in (REDO_VARIABLE, CHANGED_VARIABLE))
-    begun = [name for name in old["names"] if _state(log, plan, "begun", name)]
-    kept = begun[: min((at for at, name in enumerate(begun) if name in redo), default=len(begun))]
-    if kept and not _state(log, plan, "done", last := kept[-1]):
-        if last in old["repeatable"] and not _state(log, plan, "call", last):
-            begun = kept = kept[:-1]
-        elif new["codes"].get(last) != old["codes"][last] or not _state(log, plan, "call", last):
-            raise ResumeError(f"step {last!r} has begun and not finished. To run it again, add --redo {last}")
-    if unnamed := [name for name in begun[len(kept) :] if name not in redo]:
-        raise ResumeError(f"later steps would run again too. To allow it, add {_flags('redo', unnamed)}")
-    if new["names"][: len(kept)] != kept:
-        raise ResumeError(f"the steps {', '.join(kept)} have run, so they must come first, in that order")
-    others = [name for name in kept if new["codes"][name] != old["codes"][name]]
-    others += [name for name, each in old["values"].items() if kept and new["values"].get(name, each) != each]
-    if unnamed := [name for name in others if name not in changed]:
-        raise ResumeError(
-            f"the steps {', '.join(kept)} would be kept, but {', '.join(unnamed)} changed. If harmless, "
-            f"add {_flags('changed', unnamed)}. A value that must stay, such as a time, belongs in a step"
-        )
-    found = (_state(log, plan, kind, name) for name in kept for kind in ("begun", "call", "done"))
-    return [each.index for each in found if each]
+def store_steps(steps: Mapping[str, Step]) -> bytes:
+    """Each is pickled alone, so that a step imports only what it needs."""
+    bodies = {name: stored.pickled(each, f"step {name!r}") for name, each in steps.items()}
+    return stored.store(bodies, "the steps")
 
 
-def _flags(flag: str, names: list[str]) -> str:
-    return " ".join(f"--{flag} {name}" for name in names)
+def load_step(steps: bytes, name: str) -> Step:
+    step: Step = stored.load(steps, lambda bodies: pickle.loads(bodies[name]))[0]
+    return step
 
 
-def settle_write(log: JobLog, plan: Entry) -> str | None:
-    """Before `--redo`: the step whose write proves to be made, which the user took for unfinished."""
-    for name in plan.fields["names"]:
-        call = None if _state(log, plan, "done", name) else _state(log, plan, "call", name)
-        if (
-            call
-            and log.find("committing", call.index)
-            and not log.find("settled", call.index, try_=last_end())
-        ):
-            if not later.has_written(log, call):
-                log.add("settled", try_=last_end())
-                sys.exit(NEXT_STEP)  # The program needs a process that has loaded nothing.
-            log.add("done", pickle.dumps(None), step=name)
-            return str(name)
-    return None
+def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]]) -> Any:
+    """Returns what its function does. `results` reads each earlier step's."""
+    names = results if ALL_RESULTS in step.takes else step.takes
+    done = {each: stored.load_value(results[each]()) for each in names}
+    arguments = {each: MappingProxyType(done) if each == ALL_RESULTS else done[each] for each in step.takes}
+
+    def tell(changed: list[str]) -> None:
+        say(f"step {name!r} has changed {', '.join(changed)}. Later steps see only what it returns")
+
+    _use_empty_temporary_folder()
+    with telling_changes(step.fn, tell), _refusing_effects(name if step.is_repeatable else ""):
+        returned = step.fn(**arguments)
+    if any(each is not returned for each in declaring.stops):
+        raise Error(f"step {name!r} has called dl.stop, and must return that")
+    return returned
 
 
-def take_next_step(log: JobLog, plan: Entry) -> str | None:
-    """Returns the name of a step that it cannot take, or "" once all are done."""
-    names = plan.fields["names"]
-    results: dict[str, bytes] = {}
-    while len(results) < len(names) and (done := _state(log, plan, "done", names[len(results)])):
-        results[names[len(results)]] = log.body(done)
-    if results and isinstance(last := pickle.loads(results[names[len(results) - 1]]), Stop):
-        sys.exit(last.code)
-    if len(results) == len(names):
-        return ""
-    may_repeat = (name := names[len(results)]) in plan.fields["repeatable"]
-    if call := _state(log, plan, "call", name):
-        result = later.finish_calls(log, call)
-    elif _state(log, plan, "begun", name) and not may_repeat:
-        return str(name)
-    else:
-        disconnect()
-        fn, _ = stored.load(log.body(plan), lambda bodies: pickle.loads(bodies[name]))
-        earlier = {name: pickle.loads(each) for name, each in results.items()}
-        print(f"drumline: step {name}", file=sys.stderr)
-        result = _call(name, fn, earlier)
-    log.add("done", stored.pickled(result, f"the result of step {name!r}"), step=name)
-    return None
+def _use_empty_temporary_folder() -> None:
+    """So that a step which counts on an earlier one's files there fails on the first night."""
+    scratch = os.path.dirname(os.path.dirname(sys.argv[0])) if is_submitted() else None  # The node clears it.
+    folder, pid = tempfile.mkdtemp(dir=scratch, prefix="t"), os.getpid()
+    tempfile.tempdir = os.environ["TMPDIR"] = folder
+
+    @atexit.register
+    def remove() -> None:
+        if os.getpid() == pid:
+            shutil.rmtree(folder, ignore_errors=True)
 
 
-def _call(name: str, step: Step, done: dict[str, Any]) -> Any:
-    os.environ[effects.REPEATABLE_VARIABLE] = name * step.is_repeatable
+@contextlib.contextmanager
+def _refusing_effects(repeatable_step: str) -> Iterator[None]:
+    os.environ[effects.REPEATABLE_VARIABLE] = repeatable_step
     os.environ[SENT_VARIABLES] = f"{os.environ.get(SENT_VARIABLES, '')} {effects.REPEATABLE_VARIABLE}"
-    job_log().add("begun", step=name)
-    results = done | {ALL_RESULTS: MappingProxyType(done)}
-    returned = step.fn(**{each: results[each] for each in step.takes})
+    yield
     os.environ[effects.REPEATABLE_VARIABLE] = ""
-    return later.make_calls(name, returned)

@@ -33,7 +33,6 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
             state.runs.give_to_job(record, id, run.index)
         else:
             record.parent, record.parent_attempt, record.command = id, run.parent_attempt, run.command
-        record.may_replace = run.may_replace
         if record.state == run.state == "failed":
             record.error, record.cause, record.cancelled = run.error, run.cause, run.cancelled
         state.outbox.save(record)

@@ -5,7 +5,7 @@ from typing import Any
 
 from drumline.control import resuming
 from drumline.control.backup.adopted_jobs import adopt_job
-from drumline.control.backup.backups import KEYS, OLD_COPIES, STRAY, Backups, View
+from drumline.control.backup.backups import OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import Confirmations
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
@@ -51,7 +51,6 @@ class BackupService:
 
         answers: dict[type, Callable[[Any], object]] = {
             messages.AwaitRemoval: self._await_removal,
-            messages.BeginOnce: self._begin_once,
             messages.CheckBackup: self._describe,
             messages.RestoreRun: self._go_back,
             messages.NextLogOrder: self._logs.give_order,
@@ -277,19 +276,6 @@ class BackupService:
                 f"the backup could not be checked: the controller is waiting for {self._awaited()}"
             )
         self._confirmations.confirm(call, request)
-
-    def _begin_once(self, request: messages.BeginOnce) -> bool:
-        job = self._state.jobs.current(request.caller).record
-        if not job.user_key:
-            return True
-        record = self._backups.record
-        if not (name := self._state.keys.begin_once(job)):
-            return False
-        if record and not (self._backups.view and name in self._backups.view.listing.keys):
-            if problem := self._backups.refusal or self._failures.problem(KEYS, PATIENCE_S, for_s=PATIENCE_S):
-                raise ClusterUnavailableError(f"the backup cannot note that this job calls once: {problem}")
-            raise NotYet
-        return True
 
     def _await_removal(self, request: messages.AwaitRemoval) -> None:
         view, run = self._backups.view, request.run
