@@ -41,6 +41,17 @@ def test_so_has_one_over_large_files_however_it_ends(tmp_path, how, shape):
     assert len(dl.get(results.remote())) == 1
 
 
+def test_so_has_one_that_a_datasets_function_sinks(tmp_path):
+    pl.select(id=pl.int_range(2_100_000)).write_parquet(path := tmp_path / "a.parquet")
+    query = pl.scan_parquet(path).group_by(pl.col("id") % 500).agg(x=(1 / (pl.col("id") + 3)).sum())
+
+    def count(_):
+        results = {tuple(collected(query.sort("id"), "sink", tmp_path / "b")["x"]) for _ in range(4)}
+        return pl.DataFrame({"n": [len(results)]})
+
+    assert dl.range(1).map_batches(count, schema={"n": pl.Int64}).collect().item() == 1
+
+
 def test_a_lazy_sink_of_one_is_refused(tmp_path):
     query = pl.LazyFrame({"a": [1], "x": [0.5]}).group_by("a").sum()
     with pytest.raises(dl.TaskError, match="Leave out lazy=True"):

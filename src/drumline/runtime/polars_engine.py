@@ -33,10 +33,22 @@ class _Repeatable(pl.StreamingEngine):
         return engine.collect_all_async(lfs, optimizations=_in_order(optimizations), **options)
 
 
+class InMemory(pl.InMemoryEngine):
+    """For a dataset's functions, whose queries are over one batch."""
+
+    def collect(self, lf: pl.LazyFrame, **options: Any) -> Any:
+        _refuse_lazy_sinks([lf])
+        return super().collect(lf, **options)
+
+    def collect_all(self, lfs: Any, **options: Any) -> list[pl.DataFrame]:
+        _refuse_lazy_sinks(lfs := list(lfs))
+        return super().collect_all(lfs, **options)
+
+
 def _collecting_first(method: str) -> Callable[..., Any]:
     """A sink streams under any engine, so it gets the aggregation's result."""
 
-    def run(self: _Repeatable, lf: pl.LazyFrame, *arguments: Any, **options: Any) -> Any:
+    def run(self: pl.Engine, lf: pl.LazyFrame, *arguments: Any, **options: Any) -> Any:
         if _engine_for([lf]).name == "in-memory" and _aggregates(lf):
             lf = self.collect(lf, optimizations=options["optimizations"]).lazy()
         return getattr(pl.StreamingEngine(), method)(lf, *arguments, **options)
@@ -45,18 +57,25 @@ def _collecting_first(method: str) -> Callable[..., Any]:
 
 
 for _method in "sink_parquet", "sink_ipc", "sink_csv", "sink_ndjson", "sink_batches", "collect_batches":
-    setattr(_Repeatable, _method, _collecting_first(_method))
+    for _engine in _Repeatable, InMemory:
+        setattr(_engine, _method, _collecting_first(_method))
 
 
 def _engine_for(queries: list[pl.LazyFrame]) -> pl.Engine:
     chosen = os.environ.get("POLARS_ENGINE_AFFINITY")  # The program's `pl.Config` comes this way too.
-    if not chosen and any(_aggregates(each) and _SINK.search(_plan_of(each)) for each in queries):
+    if chosen in (None, "", "in-memory"):
+        _refuse_lazy_sinks(queries)
+    is_in_memory = chosen == "in-memory" if chosen else any(map(_aggregates, queries))
+    return pl.InMemoryEngine() if is_in_memory else pl.StreamingEngine()
+
+
+def _refuse_lazy_sinks(queries: list[pl.LazyFrame]) -> None:
+    """Such a plan hides the sink's input, which then cannot be collected first."""
+    if any(_SINK.search(plan) and _AGGREGATION.search(plan) for plan in map(_plan_of, queries)):
         raise Error(
             "a sink with lazy=True would add up this query's floats in a random order. "
             "Leave out lazy=True, or put .collect().lazy() before the sink"
         )
-    is_in_memory = chosen == "in-memory" if chosen else any(map(_aggregates, queries))
-    return pl.InMemoryEngine() if is_in_memory else pl.StreamingEngine()
 
 
 def _aggregates(query: pl.LazyFrame) -> bool:
