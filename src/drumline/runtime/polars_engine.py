@@ -36,13 +36,13 @@ class _Repeatable(pl.StreamingEngine):
 class InMemory(pl.InMemoryEngine):
     """For a dataset's functions, whose queries are over one batch."""
 
-    def collect(self, lf: pl.LazyFrame, **options: Any) -> Any:
+    def collect(self, lf: pl.LazyFrame, *, optimizations: pl.QueryOptFlags, **options: Any) -> Any:
         _refuse_lazy_sinks([lf])
-        return super().collect(lf, **options)
+        return super().collect(lf, optimizations=_in_order(optimizations), **options)
 
-    def collect_all(self, lfs: Any, **options: Any) -> list[pl.DataFrame]:
+    def collect_all(self, lfs: Any, *, optimizations: pl.QueryOptFlags) -> list[pl.DataFrame]:
         _refuse_lazy_sinks(lfs := list(lfs))
-        return super().collect_all(lfs, **options)
+        return super().collect_all(lfs, optimizations=_in_order(optimizations))
 
 
 def _collecting_first(method: str) -> Callable[..., Any]:

@@ -4,6 +4,7 @@ It looks them up in the module that their `__name__` names, but on a worker they
 """
 
 import inspect
+import re
 import sys
 from types import FunctionType, ModuleType
 from typing import Any
@@ -11,6 +12,15 @@ from typing import Any
 from drumline.runtime.on_import import on_import
 
 _read: dict[int, dict[str, Any]] = {}  # Such globals that compiled code rests on, by id.
+_INSTALLED = re.compile(
+    r"__(builtins_dict|compiled_fn|resume_at|import|gen_rand_values|warnings_warn_wrapper|subclass)_"
+    r"|\w*_\d{6,}_c\d"  # Named by an object's id and the compilation's number.
+)
+
+
+def is_compilers(name: str) -> bool:
+    """Whether `torch.compile` puts a global of that name into the module of a function that it compiles."""
+    return bool(_INSTALLED.match(name))
 
 
 def show_globals_to_compiler() -> None:
