@@ -27,6 +27,7 @@ Each entry records one design decision: the problem, the options with their figu
 ## Programs
 
 - [Series: nights in order](series.md)
+- [Which old runs resume](old-runs.md)
 
 ## Reading files
 

@@ -109,23 +109,6 @@ def test_the_schema_after_a_function_is_found_by_running_it():
         mapped.select("id").collect()
 
 
-def test_sides_that_a_function_would_make_overlap_are_refused(monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    shuffled = dl.range(900, 3).map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
-    later = dl.range(900, 3).map_batches(
-        lambda frame: frame[np.random.default_rng().permutation(300)] if frame["id"][0] else frame
-    )
-    one, other = later.random_split([0.5, 0.5])  # Its first frames show no disorder.
-    one.collect()
-    for result in (other.collect, other.count):
-        with pytest.raises(dl.DataLostError, match=r"random_split.*maintain_order"):
-            result()
-    noisy = dl.range(900, 3).map_batches(lambda frame: frame.with_columns(x=np.random.default_rng().random()))
-    for rows in (shuffled, shuffled.with_row_index().materialize(), noisy):
-        sides = [side.collect()["id"] for side in rows.random_split([0.5, 0.5])]
-        assert pl.concat(sides).sort().to_list() == list(range(900))
-
-
 def test_frames_of_other_libraries():
     assert_frame_equal(dl.from_arrow(ROWS.to_arrow()).collect(), ROWS)
     assert dl.from_pandas(pd.DataFrame({"x": [1.5, None], "y": ["a", "b"]})).collect().rows() == [

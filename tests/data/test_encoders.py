@@ -159,7 +159,7 @@ def test_a_vocabulary_codes_each_item_of_lists(connected, monkeypatch, item, mos
 
 def test_texts_that_share_a_hash_keep_their_own_codes(monkeypatch):
     monkeypatch.setattr(
-        code_index, "key_codes", lambda keys, _: keys[0].str.len_bytes().cast(pl.UInt64).to_numpy()
+        code_index, "key_codes", lambda keys: keys[0].str.len_bytes().cast(pl.UInt64).to_numpy()
     )
     index = code_index.index_of(pl.DataFrame({"value": ["bb", "a", "cc", "aa"]}).with_row_index("code", 1))
     assert index.find(pl.Series(["aa", "cc", "zz", "a", "bb", "zzz", ""])).to_list() == [4, 3, 0, 2, 1, 0, 0]
@@ -176,7 +176,7 @@ def test_a_vocabulary_takes_ids_of_all_128_bits(connected):
 
 
 @pytest.mark.parametrize("dtype", [pl.Float64, pl.Float32])
-def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypatch):
+def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype):
     net, tax = (pl.col("id").cast(dtype) * share for share in (0.1, 0.25))
     rows = dl.range(1000).select(unpaid=(net + tax) - net - tax, farads=(net - 50) * 1e-15, quarters=tax - 9)
     for name, each in (
@@ -188,8 +188,6 @@ def test_a_scaler_refuses_what_may_be_rounding_noise_around_zero(dtype, monkeypa
             dl.Scaler.fit(each, name)
     std = dl.Scaler.fit(rows.with_columns(pl.col("unpaid").round(2), pl.col("farads") * 1e15), cs.all()).std
     assert std == pytest.approx({"unpaid": 1, "farads": 28.88, "quarters": 72.2}, rel=1e-3, abs=0)
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "6")
-    assert dl.Scaler.fit(rows, "unpaid").std["unpaid"] < 1e-4
 
 
 def test_a_column_that_is_named_like_a_pattern_is_refused(tmp_path):

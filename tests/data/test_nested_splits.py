@@ -59,12 +59,6 @@ def test_a_side_that_the_plan_does_not_show_is_refused_until_it_gets_another_see
         assert rows.random_split([0.9, 0.1], seed=1, by=key)[1].count() == pytest.approx(1600, rel=0.2)
 
 
-def test_tiny_blocks_can_be_split_again(monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    training = dl.range(600, blocks=300).random_split([0.5, 0.5])[0]
-    assert training.random_split([0.5, 0.5])[1].count() / training.count() == pytest.approx(0.5, abs=0.1)
-
-
 def test_the_first_row_has_the_same_chance_as_any_in_a_sample_of_a_sample():
     samples = [dl.range(20).sample(10, seed=seed).sample(5, seed=seed) for seed in range(60)]
     assert 7 <= dl.concat(samples).filter(id=0).count() <= 22

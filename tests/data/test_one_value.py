@@ -2,7 +2,6 @@
 
 import datetime as dt
 import itertools
-import pickle
 import random
 
 import numpy as np
@@ -15,8 +14,7 @@ import drumline as dl
 from drumline import linux
 from drumline.data.operators import steps
 from drumline.data.operators.allocators import SLOT_BYTES
-from drumline.data.planner import record, sizes
-from tests.formats.test_dataset_record import record_of
+from drumline.data.planner import sizes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -44,7 +42,6 @@ BY_ORDER = {
     "window": lambda rows: rows.filter(c("id").cum_count().over("user") == 1),
     "ties": lambda rows: rows.sort("item").limit(20_000),
     "sample": lambda rows: rows.sample(20_000),
-    "split": lambda rows: rows.random_split([0.05, 0.95])[0],
     "function": lambda rows: rows.repartition(by="user").map_batches(
         lambda frame: frame.unique("user", keep="first", maintain_order=True), schema=rows.schema
     ),
@@ -52,9 +49,7 @@ BY_ORDER = {
 
 
 @pytest.mark.parametrize("choice", BY_ORDER)
-def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice, monkeypatch):
-    if choice == "split":
-        monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
+def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice):
     shuffled = SHUFFLES[random.Random(choice).choice(list(SHUFFLES))](events())
     rows = BY_ORDER[choice](shuffled)
     alone = rows.collect()
@@ -62,20 +57,10 @@ def test_rows_that_go_by_a_shuffles_order_are_the_same_in_every_query(choice, mo
     same(rows.filter(c("user") < 500).collect(), alone.filter(c("user") < 500))
     same(rows.materialize().collect(), alone)
     assert rows.join(rows.sample(2000), on="id", how="anti").count() == alone.height - 2000
-    few = shuffled.random_split([0.001, 0.999], seed=2, by=None if choice == "split" else "id")[0]
+    few = shuffled.random_split([0.001, 0.999], seed=2, by="id")[0]
     for other in (shuffled.sample(10, seed=0), few):
         both = dl.concat([rows.select("id", own=True), other.select("id", own=False)]).collect()
         same(both.filter("own").select("id"), alone.select("id"))
-
-
-def test_a_second_split_moves_no_row_across_the_first(tmp_path, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    table = pl.select(id=pl.int_range(1_000_000)).with_columns(km=c("id") % 50, fare=c("id") / 7)
-    table.write_parquet(tmp_path / "trips.parquet", row_group_size=50_000)
-    trips = dl.read_parquet(tmp_path).with_columns(rate=c("fare") / (c("km") + 1))
-    train, held_out = trips.random_split([0.8, 0.2], seed=1)
-    used = train.join(trips.random_split([0.1, 0.9], seed=2)[0], on="id", how="anti").collect()
-    assert used.join(held_out.collect(), on="id").is_empty()
 
 
 def test_limits_in_a_loop_do_not_double_the_work(tmp_path):
@@ -89,44 +74,6 @@ def test_limits_in_a_loop_do_not_double_the_work(tmp_path):
         rows = rows.join(rows.sort("id").limit(3), on="id", how="anti")
     assert rows.count() == 976
     assert len((tmp_path / "calls").read_text()) <= 20
-
-
-@pytest.mark.parametrize("first_use", [dl.Dataset.count, pickle.dumps])
-def test_the_sides_of_a_split_see_the_same_files(tmp_path, first_use, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-
-    def arrive(day):
-        pl.select(trip=pl.int_range(day * 500, day * 500 + 500)).write_parquet(tmp_path / f"{day}.parquet")
-
-    arrive(1)
-    days = dl.read_parquet(tmp_path)
-    train, held_out = days.random_split([0.8, 0.2])
-    first_use(train)
-    arrive(0)
-    assert sorted([*train.collect()["trip"], *held_out.collect()["trip"]]) == list(range(500, 1000))
-    again = days.random_split([0.8, 0.2])
-    assert sum(side.count() for side in again) == days.count() == 1000
-    assert dl.concat([train, again[1], days]).count() == train.count() + again[1].count() + 1000
-
-
-@pytest.mark.parametrize("columns", [["id", "x"], ["label", "x"], ["x"]])
-def test_a_split_does_not_go_by_the_order_of_a_functions_frame(columns, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-
-    def side(at):  # Each is of a split of its own, as in two programs.
-        rows = dl.range(900, 3).with_columns(x=c("id") / 7, label=c("id") % 2).select(columns)
-        shuffled = rows.map_batches(lambda frame: frame[np.random.default_rng().permutation(300)])
-        return shuffled.random_split([0.5, 0.5])[at].collect()["x"]
-
-    one, other = side(0), side(1)
-    assert 350 < len(one) < 550
-    assert pl.concat([one, other]).n_unique() == len(one) + len(other) == 900
-
-
-def test_equal_rows_after_a_function_fall_on_both_sides(monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    rows = dl.range(9000).map_batches(lambda frame: frame.select(c("id") * 0))
-    assert 4200 < rows.random_split([0.5, 0.5])[0].count() < 4800
 
 
 def height(frame):
@@ -433,13 +380,6 @@ def test_a_run_makes_no_further_pass_for_a_column_that_is_always_null(tmp_path):
     assert len((tmp_path / "calls").read_text()) == 100
 
 
-@pytest.mark.parametrize("version", "456")
-def test_fill_null_leaves_no_null_in_half_floats_for_an_earlier_run(monkeypatch, version):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", version)
-    rows = dl.from_polars(pl.DataFrame({"half": [None, 1.0]}, {"half": pl.Float16}))
-    assert rows.fill_null(0).collect()["half"].to_list() == [0, 1]
-
-
 @pytest.mark.parametrize("value", [0, 0.5])
 def test_fill_null_fills_the_columns_that_polars_does(value):
     types = {"half": pl.Float16, "wide": pl.UInt128, "n": pl.Int8}
@@ -455,34 +395,6 @@ def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
     next(tmp_path.glob("at=*")).rename(tmp_path / "at=01%3A02%3A03")  # As 0.4.0 named it.
     assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
-
-
-def test_a_reader_beside_a_side_of_its_split_sees_later_files(tmp_path, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    pl.DataFrame({"n": [1, 2]}).write_parquet(tmp_path / "a.parquet")
-    side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
-    side.count()
-    pl.DataFrame({"n": [3]}).write_parquet(tmp_path / "b.parquet")
-    assert rows.join(side, on="n", how="left").count() == 3
-
-
-def test_a_run_on_a_reader_and_its_earlier_split_keeps_both_listings(tmp_path, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-
-    def arrive(day):
-        pl.select(id=pl.int_range(day * 100, day * 100 + 100)).write_parquet(tmp_path / f"{day}.parquet")
-
-    def both(is_first):
-        side = (rows := dl.read_parquet(tmp_path)).random_split([0.5, 0.5])[0]
-        if is_first:
-            side.count()
-            arrive(0)
-        return dl.concat([side, rows]).plan
-
-    arrive(1)
-    saved = record_of(both(is_first=True))
-    arrive(2)
-    assert record.decode(record_of(both(is_first=False), saved)).outputs == record.decode(saved).outputs
 
 
 def with_ids(frame):

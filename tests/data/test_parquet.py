@@ -13,7 +13,6 @@ from polars.testing import assert_frame_equal
 import drumline as dl
 from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, ranges
 from drumline.data.io.s3 import S3Storage
-from drumline.data.old.records import misreading
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 
@@ -300,18 +299,3 @@ def test_columns_that_take_turns_are_fetched_once(tmp_path, monkeypatch, open_by
     path = save(tmp_path / "a.parquet", rows.to_arrow(), data_page_size=50_000, use_dictionary=False)
     assert_frame_equal(read(open_by("remote", path)), rows)
     assert sum(fetched) < 1.3 * path.stat().st_size
-
-
-@pytest.mark.parametrize("route", ROUTES)
-def test_files_that_earlier_releases_misread_are_known(tmp_path, open_by, route):
-    def cause(path, *columns):
-        source = open_by(route, path).plan.source
-        return misreading(source.storage, source.splits(source.pin(), 1 << 25)[0].place[0].file, columns)
-
-    columns = {"n": [1], "name": ["a"], "near": [NOON], "far": [FOR_EVER], "all": [[1.5]]}
-    path = save(tmp_path / "spark.parquet", columns, **SPARK)
-    assert cause(path, "n", "name", "near", "all") is None
-    assert "'far'" in cause(path, "n", "far")
-    path = save(tmp_path / "zone.parquet", {"at": [NOON.replace(tzinfo=UTC)]}, flavor="spark")
-    assert (cause(path, "at") is None) == (route in ("small", "large"))
-    assert (cause(save_with_total_of_zero(tmp_path / "zero.parquet"), "stop") is None) == (route == "remote")

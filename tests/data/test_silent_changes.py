@@ -281,7 +281,7 @@ def test_a_structs_field_does_not_lend_its_statistics_to_a_column_with_its_path(
 
 
 @pytest.mark.parametrize("columns", [None, ["size"]])
-def test_a_row_of_texts_that_equals_the_header_needs_the_users_word(tmp_path, columns, monkeypatch):
+def test_a_row_of_texts_that_equals_the_header_needs_the_users_word(tmp_path, columns):
     path = write(tmp_path / "a.csv", "code,size\n1,7\ncode,size\n3,9\n")
 
     def height(**options):
@@ -291,8 +291,6 @@ def test_a_row_of_texts_that_equals_the_header_needs_the_users_word(tmp_path, co
         height()
     assert height(repeated_headers="skip") == height(schema_overrides={"code": pl.Int64}) == 2
     assert height(schema_overrides=[pl.String, pl.String]) == 3
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")  # As in a job that 0.5.0 began.
-    assert height() == 2
 
 
 @pytest.mark.parametrize("change", [0o040, 0])
@@ -348,14 +346,6 @@ def test_hive_schema_leaves_a_stored_column_alone(tmp_path):
 def test_a_trailing_slash_names_the_folder_beside_an_object(s3_store):
     s3_store.objects |= {"days": b"n\n1\n", "days/a.csv": b"n\n2\n"}
     assert read(dl.read_csv("s3://bucket/days/", storage_options=s3_store.options())).rows() == [(2,)]
-
-
-def test_version_5_drops_a_seventh_digit_and_so_takes_the_last_day(tmp_path, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    times = ["2027-01-04T10:00:00.1234567"] * 200_000
-    times[77_777] = "9999-12-31T23:59:59.9999999"
-    path = write(tmp_path / "a.csv", pl.DataFrame({"t": times, "n": 1}).write_csv())
-    assert read(dl.read_csv(path, try_parse_dates=True))["t"].dt.year().max() == 9999
 
 
 def test_a_guessed_time_keeps_its_seventh_digit(tmp_path):

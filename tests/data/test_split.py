@@ -6,9 +6,9 @@ from functools import partial
 import numpy as np
 import polars as pl
 import pytest
+from tests.data.test_old_sides import EQUAL, dated, shuffled, stamped, widened
 
 import drumline as dl
-from tests.data.test_old_sides import EQUAL, dated, shuffled, stamped, widened
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")

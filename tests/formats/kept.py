@@ -57,7 +57,7 @@ async def _load_etcd(etcd, dump):
 
 def keep(store):
     with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
-        cluster.up(**SIZE, controllers=CONTROLLERS[store])
+        up_with_kept_token(cluster, controllers=CONTROLLERS[store])
         program = shutil.copy(PROGRAM, root)  # The run's record keeps a traceback, with its path.
         assert "stopped after step 20" in cluster.run(Path(program), "fail", check=False).stderr
         cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) == 3)
@@ -68,11 +68,11 @@ def keep(store):
         _archive(cluster, store)
 
 
-def up_with_kept_token(cluster):
-    """From 0.6.0 on, a job's notes are sealed with it."""
+def up_with_kept_token(cluster, **options):
+    """From 0.6.0 on, secrets are sealed with it."""
     cluster.dir.mkdir(mode=0o700, exist_ok=True)
     (cluster.dir / "token").touch(0o600), (cluster.dir / "token").write_text("made-up-for-the-kept-job")
-    return cluster.up(**SIZE)
+    return cluster.up(**SIZE, **options)
 
 
 def keep_job():

@@ -1,6 +1,6 @@
 """Datasets whose fingerprints are kept. Changing one outdates `fingerprints-*.json`.
 
-Run by release 0.2.0, this file prints `fingerprints-1.json`.
+This file prints them, apart from those of `with_code`.
 """
 
 import datetime as dt
@@ -74,7 +74,7 @@ def operators():
         "reshapes": rows.drop("text").rename({"x": "y"}).drop_nulls().cast({"id": pl.Int32}),
         "keys": rows.repartition(3, by="id").unique("id", keep="last").sort("x", descending=True),
         "join": rows.join(other, on="id", how="left").group_by("text").agg(c("x").sum()),
-        "concat": dl.concat([other, other]).random_split([0.8, 0.2], seed=3)[1],
+        "concat": dl.concat([other, other]),
     }
 
 

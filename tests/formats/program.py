@@ -41,5 +41,6 @@ def fit(gang):
 
 rows = dl.range(250, blocks=3)
 name = "straight" if mode == "straight" else "kept"
-result = dl.train(fit, rows, workers=2, name=name, checkpoint_every=20, resume=mode == "resume")
+options = {"resume": True, "changed": ["mode"]} if mode == "resume" else {}
+result = dl.train(fit, rows, workers=2, name=name, checkpoint_every=20, **options)
 print(json.dumps(result.values))

@@ -1,4 +1,4 @@
-"""Prints what a checkpoint would record of each pipeline. `shuffled.json` is what release 0.1.0 printed.
+"""Prints what a checkpoint would record of each pipeline. `shuffled.json` is what release 0.7.0 printed.
 
 The pipelines have small parcels, and hot keys, which are read in parts and split again.
 """

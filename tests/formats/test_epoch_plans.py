@@ -3,17 +3,14 @@
 import json
 from pathlib import Path
 
-import pytest
-
 from drumline.training.loader import service
 from drumline.training.loader.plan import VERSION, Rules
 from drumline.training.loader.versions import read_header
 from tests.formats.batches import observe
 
 
-@pytest.mark.parametrize("version", range(1, VERSION + 1))
-def test_a_recorded_plan_gives_what_it_gave_when_it_was_new(connected, monkeypatch, version):
-    kept = json.loads(Path(__file__).with_name(f"epoch-plan-{version}.json").read_text())
+def test_a_recorded_plan_gives_what_it_gave_when_it_was_new(connected, monkeypatch):
+    kept = json.loads(Path(__file__).with_name(f"epoch-plan-{VERSION}.json").read_text())
     monkeypatch.setattr(
         service, "Rules", lambda *terms: read_header(kept["header"].encode(), Rules(*terms))[0]
     )

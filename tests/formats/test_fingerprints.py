@@ -7,15 +7,9 @@ import polars as pl
 
 import drumline as dl
 from drumline.data.logical.fingerprint import VERSION, fingerprint
-from drumline.data.old.records import old_fingerprint
 from tests.formats.plans import datasets, with_code
 
 HERE = Path(__file__).parent
-
-
-def test_plans_have_the_fingerprints_that_the_first_releases_saved(tmp_path):
-    found = {name: old_fingerprint(rows.plan, ()) for name, rows in datasets(tmp_path).items()}
-    assert found == json.loads((HERE / "fingerprints-1.json").read_text())
 
 
 def test_plans_have_the_fingerprints_of_the_current_version(tmp_path):

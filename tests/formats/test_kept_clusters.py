@@ -4,21 +4,34 @@ import json
 
 import pytest
 
-from tests.formats.kept import CONTROLLERS, PROGRAM, SIZE, put_back, up_with_kept_token
+from tests.formats.kept import CONTROLLERS, PROGRAM, put_back, up_with_kept_token
 from tests.training.restarting import answer_of
 
 
-@pytest.mark.parametrize(("store", "release"), [("sqlite", "0.1.0"), ("etcd", "0.1.0"), ("sqlite", "0.3.0")])
-def test_a_kept_cluster_resumes_with_the_bits_of_a_straight_run(make_cluster, store, release):
-    cluster = make_cluster(**SIZE, controllers=CONTROLLERS[store])
+def kept_cluster(make_cluster, store, release):
+    cluster = up_with_kept_token(make_cluster(up=False), controllers=CONTROLLERS[store])
     put_back(store, release, cluster)
-    if release == "0.3.0":  # From that release on, a lone controller knows a copy of its files.
+    if release != "0.1.0":  # From 0.3.0 on, a lone controller knows a copy of its files.
         cluster.cli("confirm-records")
     [listed] = cluster.json("checkpoints", "list")
     assert (listed["name"], listed["saved_step"]) == ("kept", 20)
-    resumed, straight = (json.loads(cluster.run(PROGRAM, mode).stdout) for mode in ("resume", "straight"))
-    assert [rank[0] for rank in resumed] == [20, 20]
-    assert [rank[1:] for rank in resumed] == [rank[1:] for rank in straight]
+    return cluster
+
+
+@pytest.mark.parametrize(("store", "release"), [("sqlite", "0.1.0"), ("etcd", "0.1.0"), ("sqlite", "0.3.0")])
+def test_an_earlier_run_loads_whole_and_is_not_resumed(make_cluster, store, release):
+    cluster = kept_cluster(make_cluster, store, release)
+    assert "init_from='r1'" in cluster.run(PROGRAM, "resume", check=False).stderr
+    load = "import drumline as dl; state = dl.load_checkpoint('r1').state; "
+    load += "print(len(state['table']), len(state['seen']['ids']))"
+    assert cluster.run(load).stdout.split() == [str(2**17), "195"]
+
+
+def test_a_run_of_the_last_release_resumes_with_the_bits_of_a_straight_run(make_cluster):
+    cluster = kept_cluster(make_cluster, "sqlite", "0.7.0")
+    resumed, straight = (cluster.run(PROGRAM, mode) for mode in ("resume", "straight"))
+    assert "resumes from step 20" in resumed.stderr
+    assert json.loads(resumed.stdout) == json.loads(straight.stdout)
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])

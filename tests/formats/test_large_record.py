@@ -1,7 +1,7 @@
-"""Version 6's choices for terabytes: merged maps, a lazy second pass, reads by task, and early merges.
+"""A record's choices for terabytes: merged maps, a lazy second pass, reads by task, and early merges.
 
-`python -m tests.formats.test_large_record` wrote `dataset-record-6-large.bin`, with a planner that took these
-few rows for terabytes. Once 0.6.0 is released, never write it again.
+`python -m tests.formats.test_large_record` wrote `dataset-record-7-large.bin`, with a planner that took these
+few rows for terabytes. Release 0.7.0 wrote it, so never write it again.
 """
 
 from pathlib import Path
@@ -11,10 +11,10 @@ import polars as pl
 
 import drumline as dl
 from drumline.data.planner import few_groups, record, sizes
-from tests.formats.test_dataset_record import record_of
+from tests.formats.recorded import record_of
 
 c = pl.col
-KEPT = Path(__file__).with_name("dataset-record-6-large.bin")
+KEPT = Path(__file__).with_name("dataset-record-7-large.bin")
 LARGE = {
     "first_pass_buckets": lambda count, maps, size: min(count, 2),
     "merged_maps": lambda buckets: 4,
@@ -35,7 +35,7 @@ def rows():
 def test_a_planner_that_would_make_none_of_them_follows_the_record(connected):
     saved = record.decode(KEPT.read_bytes())
     choices = {(name.rpartition(".")[2], str(value)) for name, value in saved.choices.items()}
-    assert saved.version == 6
+    assert saved.version == 7
     assert choices >= {
         ("merged maps", "4"),
         ("split factor", "16"),
@@ -63,14 +63,6 @@ def test_so_do_those_of_a_functions_lazy_query(connected):
         return groups.agg(x=(1 / (c("id") + 3)).sum()).collect()
 
     assert len({tuple(dl.range(6000, 1).map_batches(totals).collect()["x"]) for _ in range(5)}) == 1
-
-
-def test_an_earlier_releases_run_keeps_the_bits_that_its_sums_nearly_always_had(connected, monkeypatch):
-    today = total_bits(2)
-    with monkeypatch.context() as patch:
-        patch.setenv("DRUMLINE_DATASET_VERSION", "5")
-        assert today != "7817bcf57ee10f400f7f24e219560e40" in {total_bits(2) for _ in range(8)}
-    assert total_bits(2) == today
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@
 import json
 from pathlib import Path
 
-import numpy as np
 import polars as pl
 import pytest
 
@@ -16,29 +15,16 @@ pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
 
 
-def shuffled(frame):
-    return frame[np.random.default_rng().permutation(frame.height)]
+def side(rows, by):
+    return rows.random_split([0.3, 0.7], 5, by=by)[0]
 
 
 def sides():
-    """By whether they were the same in 0.4.0, and so need no version."""
     rows = dl.range(3000, 3).with_columns(text=pl.format("user {}", c("id") % 400))
-    day = (c("id") % 300).cast(pl.Date)
-
-    def side(rows, by=None):
-        return rows.random_split([0.3, 0.7], 5, by=by)[0]
-
     return {
-        "integers": (True, side(rows, "id")),
-        "texts and dates": (True, side(rows, ["text", day])),
-        "keys again": (True, side(side(rows, "text"), "text")),
-        "floats": (False, side(rows, c("id") / 2)),
-        "places": (False, side(rows)),
-        "places again": (False, side(side(rows))),
-        "after a shuffle": (False, side(rows.unique("text"))),
-        "after a function": (False, side(rows.map_batches(lambda frame: frame.reverse()))),
-        "after an unordered function": (False, side(rows.map_batches(shuffled))),
-        "materialized": (False, side(rows.map_batches(shuffled).materialize())),
+        "integers": side(rows, "id"),
+        "texts and dates": side(rows, ["text", (c("id") % 300).cast(pl.Date)]),
+        "keys again": side(side(rows, "text"), "text"),
     }
 
 
@@ -49,26 +35,49 @@ def summary(side):
 KEPT = Path(__file__).with_name("sides-5.json")
 
 
-def test_version_5_gives_the_sides_of_0_5(monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    assert {name: summary(side) for name, (_, side) in sides().items()} == json.loads(KEPT.read_text())
-
-
-def test_without_a_version_a_side_is_that_of_every_release_or_is_refused():
-    for name, (is_fixed, side) in sides().items():
-        if is_fixed:
-            assert summary(side) == json.loads(KEPT.read_text())[name]
-        else:
-            with pytest.raises(dl.PlanError, match=r"write split\(.*DRUMLINE_DATASET_VERSION to 5"):
-                side.count()
-
-
 def test_no_side_goes_by_the_hash_of_another_polars(monkeypatch):
     made, then = sides(), pl.Series.hash
     monkeypatch.setattr(pl.Series, "hash", lambda self, seed=0: then(self, seed + 1))
-    assert made["integers"][1].count()
+    assert made["integers"].count()
     with pytest.raises(dl.PlanError, match="Polars' hash"):
-        made["texts and dates"][1].count()
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    with pytest.raises(dl.PlanError, match="Polars' hash"):
-        made["after a shuffle"][1].count()
+        made["texts and dates"].count()
+
+
+def test_a_side_is_that_of_every_release():
+    kept = json.loads(KEPT.read_text())
+    assert all(summary(rows) == kept[name] for name, rows in sides().items())
+
+
+@pytest.mark.parametrize("kind", [None, pl.Float64, pl.Decimal(10, 2), pl.Datetime("ns"), pl.Duration("ms")])
+@pytest.mark.parametrize("before", [lambda rows: rows, lambda rows: rows.map_batches(lambda frame: frame)])
+def test_one_that_differed_between_releases_is_refused(kind, before):
+    with pytest.raises(dl.PlanError, match=r"write split\(.*store them as a column"):
+        side(before(dl.range(100).cast(kind or pl.Int64)), kind and "id").count()
+
+
+def short_years(folder, place):
+    for day in range(1, 29):
+        in_folder = place == "folder"
+        path = folder / (f"day=27-01-{day:02}/a.csv" if in_folder else f"{day}.csv")
+        path.parent.mkdir(exist_ok=True)
+        rows = pl.DataFrame({"id": day, "shop": f"shop {day}", "day": f"27-01-{day:02}"})
+        rows.drop(["day"] * in_folder).write_csv(path)
+    return dl.read_csv(folder, try_parse_dates=not in_folder)
+
+
+@pytest.mark.parametrize("place", ["folder", "file"])
+@pytest.mark.parametrize(
+    "split",
+    [
+        lambda rows: rows.random_split([0.5, 0.5], by="day"),
+        lambda rows: rows.rename({"day": "at"}).materialize().random_split([0.5, 0.5], by=["id", "at"]),
+        lambda rows: rows.with_columns(c("day").str.to_date("%y-%m-%d")).random_split([0.5, 0.5], by="day"),
+        lambda rows: rows.random_split([0.5, 0.5], by=c("day").str.to_date("%y-%m-%d").alias("at")),
+    ],
+    ids=["as read", "renamed", "parsed", "computed"],
+)
+def test_so_is_one_by_days_with_a_short_year(tmp_path, place, split):
+    rows = short_years(tmp_path, place)
+    assert rows.random_split([0.5, 0.5], by="shop")[1].count()
+    with pytest.raises(dl.PlanError, match="year of two digits"):
+        split(rows)[1].count()

@@ -232,24 +232,15 @@ def bounded_stores(record):
 
 
 def same_bits(record):
-    """Each run is held against the clean run of the record version that it began with."""
-    cleans = {is_old(run): ranks for run, ranks in trails(record).items() if run.endswith("-clean")}
-    if len({ranks[0][-1][4] for ranks in cleans.values()}) != 2:
-        yield "there are not two clean runs that tell the versions apart"
-        return
+    [clean] = (ranks for run, ranks in trails(record).items() if run.endswith("-clean"))
     for entry in record["sent"] + record["got"]:  # Those of aborted generations too.
-        _, epoch, ids, _, state = cleans[is_old(entry["run"])][entry["rank"]][entry["step"]]
+        _, epoch, ids, _, state = clean[entry["rank"]][entry["step"]]
         right = {"epoch": epoch, "ids": ids, "state": state}
         if any(entry.get(field, value) != value for field, value in right.items()):
             yield f"{where(entry)} differs from the clean run"
     for result in record["result"]:
-        clean = cleans[is_old(result["run"])]
         if [value["state"] for value in result["values"]] != [trail[-1][4] for trail in clean]:
             yield f"{result['run']} ended with other bits than the clean run"
-
-
-def is_old(run):
-    return bool(re.search(r"-v1-(clean|resumed\d+)$", run))
 
 
 @functools.cache
@@ -375,7 +366,6 @@ def summary(record):
         "restarts from a checkpoint": sum(bool(starts[0]["makers"]) for starts in generations.values()),
         "programs started again": len(record["train"]) - len({entry["run"] for entry in record["train"]}),
         "actor lives": len({call["answer"][0] for call in record["actor"] if "answer" in call}),
-        "runs begun on version 1": sum(map(is_old, trails(record))),
         "split shuffles": dict(Counter(load for load, _ in grouped(record["split"], "load", "shuffle"))),
         "most MB spilled": max((node["spilled_bytes"] for node in nodes), default=0) >> 20,
         **{

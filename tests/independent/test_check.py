@@ -77,9 +77,8 @@ def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
 
-def give_an_old_run_new_bits(record):
-    old = first(record, "result", lambda result: "v1-resumed" in result["run"])
-    old["values"] = first(record, "result", lambda result: not check.is_old(result["run"]))["values"]
+def give_a_resumed_run_other_bits(record):
+    first(record, "result", lambda result: "resumed" in result["run"])["values"][0]["state"] = "other"
 
 
 def reorder_a_shuffle(record):
@@ -111,7 +110,7 @@ DOCTORED = {
     "rows lost in a spill": ("bounded_stores", lambda r: shift(r["bulk"][0]["answer"], 0, -1)),
     "a leaked slot": ("bounded_stores", lambda r: r["end"][0].update(held={"m0": [1, 0, 0]})),
     "other bits": ("same_bits", lambda r: r["got"][-1].update(state="")),
-    "an old run with new bits": ("same_bits", give_an_old_run_new_bits),
+    "an old run with new bits": ("same_bits", give_a_resumed_run_other_bits),
     "a row lost in a second pass": (
         "second_passes_move_no_row",
         lambda r: shift(r["shuffle"][0]["answer"]["sums"], 0, -1),

@@ -17,7 +17,6 @@ from tests.independent.program import digest, note
 
 PATIENCE = 240  # Seconds after which a program counts as hung.
 DRUMLINE = [sys.executable, "-m", "drumline"]
-VERSION_1 = {"DRUMLINE_DATASET_VERSION": "1"}
 _turns = itertools.count()
 
 
@@ -45,10 +44,7 @@ class Workload:
         self.watching = True
 
     def run_clean(self):
-        """One run on each version of the dataset's record."""
-        for name, variables in ("clean", {}), ("v1-clean", VERSION_1):
-            words = [program.__file__, self.record, f"{self.prefix}-{name}"]
-            self.finish(name, self.start(name, *words, **variables))
+        self.finish("clean", self.start("clean", program.__file__, self.record, f"{self.prefix}-clean"))
 
     def loads(self):
         return [
@@ -123,10 +119,9 @@ class Workload:
 
     def kill_and_resume(self):
         for number in self.rounds():
-            is_old = number % 2 == 0  # Begun as 0.1.0 would, and resumed with nothing to say so.
-            name = f"{self.prefix}-{'v1-' * is_old}resumed{number}"
+            name = f"{self.prefix}-resumed{number}"
             words = [program.__file__, self.record, name, "--every", 5]
-            self.interrupt(name, words, **VERSION_1 if is_old else {})
+            self.interrupt(name, words)
 
     def interrupt(self, name, words, before=(), after=(), **variables):
         """Kill a program once it has saved a step, and resume it. Each time has words of its own."""

@@ -4,7 +4,6 @@ import os
 import random
 import secrets
 import signal
-from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -331,18 +330,3 @@ def test_a_rank_without_a_slot_of_its_own_can_wait_for_a_task():
         return doubled
 
     assert dl.train(fit, workers=8, min_workers=2).values == list(range(0, 16, 2))
-
-
-def test_a_run_that_an_earlier_release_had_shrunk_keeps_its_smaller_size():
-    def fit(gang, epochs, began_in):
-        gang._tracker.began_in = began_in
-        for epoch in gang.epochs(epochs):
-            list(epoch.batches(50))
-        return gang.size
-
-    for began_in in 4, 5:
-        train(partial(fit, epochs=1, began_in=began_in), f"shrunk {began_in}", 2)
-    options = {"workers": 3, "min_workers": 2, "resume": True, "changed": []}
-    assert train(partial(fit, epochs=2, began_in=4), "shrunk 4", **options).values == [2, 2]
-    with pytest.raises(dl.ResumeError, match="workers was 2 and is now 3"):
-        train(partial(fit, epochs=2, began_in=5), "shrunk 5", **options)

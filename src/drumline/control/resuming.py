@@ -9,12 +9,10 @@ from drumline.control.schema import RunRecord, number_of
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
-    DATASET_VERSION_VARIABLE,
     FILES_TERM,
     FINGERPRINT_TERM,
-    MISREAD_ADVICE,
+    OLD_RUN,
     FindCheckpoint,
-    OldRunError,
     OpenRun,
     OtherDataError,
 )
@@ -82,36 +80,25 @@ def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunReco
 
 
 def check_reopening(record: RunRecord, request: OpenRun) -> None:
-    """For a restarted program. It has matched the call itself, unless an old release began the run."""
+    """For a restarted program. It has matched the call itself."""
     if record.name != request.name:
         raise ResumeError(
             f"call {record.index} of job {record.job} is run {record.id}, which has another name"
         )
-    if _is_old(record, request) or (record.saved and record.state == "open"):
+    if record.saved and record.state == "open":
         refusal = f"job {record.job} was started again, and its call to train differs"
         _check_terms(record, request, refusal, ignored=FILES_TERM)
 
 
-def _is_old(record: RunRecord, request: OpenRun) -> bool:
-    return FINGERPRINT_TERM in request.terms and FINGERPRINT_TERM not in record.terms
-
-
 def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str) -> None:
-    terms = request.old_terms if _is_old(record, request) else request.terms
-    if terms is None:
-        raise OldRunError(f"run {record.id} has the terms of an earlier release")
+    if record.terms.get(FINGERPRINT_TERM) != request.terms.get(FINGERPRINT_TERM):
+        raise ResumeError(f"{refusal}: {OLD_RUN.format(record.id)}")
     before = {"workers": str(record.workers)} | record.terms
-    after = {"workers": str(request.workers)} | terms
+    after = {"workers": str(request.workers)} | request.terms
     changed = [name for name in before | after if name != ignored and before.get(name) != after.get(name)]
     changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
     if DATA_TERM in changed or FILES_TERM in changed:
-        changes += (
-            ". If Drumline 0.1.0 began the run, and the program builds its data from the results of earlier "
-            f"queries, run it with {DATASET_VERSION_VARIABLE}=1; for 0.2.0, with 2; for 0.3.0, with 3; "
-            "for 0.4.0, with 4; for 0.5.0, with 5; for 0.6.0, with 6"
-        )
-        if _is_old(record, request):
-            changes += f". {MISREAD_ADVICE}"
+        changes += ". To train its model on other rows, start a new run with init_from"
     if DATA_TERM in changed:
         raise OtherDataError(f"{refusal}: {changes} (run {record.id})")
     if changed:

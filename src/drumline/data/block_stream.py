@@ -18,19 +18,15 @@ from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
-from drumline.data.stored_block import Block, Blocks, Version
+from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream", "version_for"]
+__all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream"]
 
 LAST = "last"
 PARTITIONS_PER_CHECK = 256
 PARTITIONS_FOR_TYPES = 32  # At a time, from all over the dataset, while a column has had only nulls.
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
-
-
-def version_for(saved: bytes | None) -> Version:
-    return Version(record.version_of(saved) if saved else record.version_of_new_queries())
 
 
 async def open_block_stream(

@@ -7,7 +7,6 @@ import polars as pl
 from numpy.typing import NDArray
 
 from drumline.data.operators.keys import key_codes
-from drumline.data.versions import CURRENT
 from drumline.runtime.api import get
 
 
@@ -17,7 +16,7 @@ class CodeIndex(NamedTuple):
     texts: Any  # An Arrow array of the values. None for integers, which are their own hashes.
 
     def find(self, labels: pl.Series) -> pl.Series:
-        found, hashes = np.zeros(len(labels), np.int64), key_codes([labels := _comparable(labels)], CURRENT)
+        found, hashes = np.zeros(len(labels), np.int64), key_codes([labels := _comparable(labels)])
         rows = np.flatnonzero(labels.is_not_null().to_numpy())
         rows = rows[hashes[rows].argsort()]  # Neighbouring searches then share most of their way.
         places = self.hashes.searchsorted(hashes[rows])
@@ -33,7 +32,7 @@ class CodeIndex(NamedTuple):
 
 
 def index_of(table: pl.DataFrame) -> CodeIndex:
-    order = (hashes := key_codes([values := _comparable(table["value"])], CURRENT)).argsort()
+    order = (hashes := key_codes([values := _comparable(table["value"])])).argsort()
     texts = (
         values.gather(order).to_arrow(compat_level=pl.CompatLevel.oldest())
         if values.dtype == pl.String

@@ -40,8 +40,7 @@ from drumline.data.logical.subsets import Validation
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.data.operators.codec import map_leaves
 from drumline.data.operators.steps import Constructor
-from drumline.data.planner.record import stated_version, version_of_new_queries
-from drumline.data.versions import Version
+from drumline.data.planner import key_splits
 from drumline.errors import PlanError
 from drumline.runtime.arguments import memory_bytes
 
@@ -68,10 +67,6 @@ class Dataset:
     def __repr__(self) -> str:
         columns = ", ".join(f"{name}: {dtype}" for name, dtype in (self._schema or {}).items())
         return f"Dataset({columns or 'columns known once map_batches has run'})"
-
-    def __getstate__(self) -> dict[str, Any]:
-        engine.pin_splits(self.plan)
-        return vars(self)
 
     def __iter__(self) -> Iterator[Any]:
         raise TypeError("A Dataset is not iterable. Use iter_batches() or collect().")
@@ -234,7 +229,7 @@ class Dataset:
             check_count("sample", "n", n := 1 if n is None else n, least=0)
         elif n is not None or not 0 <= fraction <= 1:
             raise PlanError("sample: pass either n, or a fraction from 0 to 1.")
-        if seed is None and version_of_new_queries() >= Version.V0_6:
+        if seed is None:
             unseeded.refuse_unless_first(self.plan)
         rank = "__drumline_rank" if shuffle else None
         chosen = Dataset(subsets.Sample((self.plan,), n, fraction, int(seed or 0), rank))
@@ -363,7 +358,7 @@ class Dataset:
             raise PlanError("split: by must be a column, or a list of columns, since their order counts.")
         keys = resolve_keys("split", self.plan, expressions := parse_expressions(by))
         columns = tuple(dict.fromkeys(keys.columns))
-        if len(columns) < len(keys.columns) and version_of_new_queries() >= Version.V0_7:
+        if len(columns) < len(keys.columns):
             raise PlanError(f"split: by names a column twice. Name each once, as in by={list(columns)}.")
         stated = tuple(map(str, expressions)) if keys.computed else columns
         parts = [subsets.Split((keys.plan,), columns, low, high, name, stated) for low, high in bounds]
@@ -375,22 +370,20 @@ class Dataset:
     ) -> list["Dataset"]:
         """The split of releases up to 0.5.0, for the models that were trained on its sides. See `split`.
 
-        Where those sides depend on the release, as they do without `by`, a query raises `PlanError` unless
-        DRUMLINE_DATASET_VERSION, a resumed run or the job names one.
+        Raises `PlanError` where those sides depend on the release, as they do without `by`.
         """
-        bounds, version = _bounds("random_split", fractions), stated_version()
+        bounds = _bounds("random_split", fractions)
         check_count("random_split", "seed", seed, least=0)
-        if by is not None:
-            keys = resolve_keys("random_split", self.plan, by)
-            columns = tuple(dict.fromkeys(keys.columns))
-            sides = [
-                subsets.KeySplit((keys.plan,), columns, low, high, int(seed), stated=version)
-                for low, high in bounds
-            ]
-            nested_splits.refuse_if_read_back(sides[0])
-            return [Dataset(without_computed(side, keys)) for side in sides]
-        seen = nodes.SplitInputs(self.plan, version)
-        return [Dataset(nodes.RandomSplit((self.plan,), low, high, seed, seen)) for low, high in bounds]
+        if by is None:
+            raise PlanError(
+                "random_split: without by=, a row's side goes by its place, so a file that arrives later "
+                f"moves rows from training to the held-out side. {key_splits.ADVICE}"
+            )
+        keys = resolve_keys("random_split", self.plan, by)
+        columns = tuple(dict.fromkeys(keys.columns))
+        sides = [subsets.KeySplit((keys.plan,), columns, low, high, int(seed)) for low, high in bounds]
+        nested_splits.refuse_if_read_back(sides[0])
+        return [Dataset(without_computed(side, keys)) for side in sides]
 
     # Results
 

@@ -12,9 +12,7 @@ from drumline.data.code_index import CodeIndex, index_of, indexed_codes
 from drumline.data.codes import KIND, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes, recoded
-from drumline.data.planner.record import version_of_new_queries
 from drumline.data.used_vocabularies import note_use
-from drumline.data.versions import Version
 from drumline.data.vocabulary_state import parse, type_of_ids, values_in, with_values
 from drumline.errors import PlanError
 from drumline.runtime.api import put
@@ -139,12 +137,11 @@ class Scaler(_Encoder):
 
 
 def _refuse_remainders(name: str) -> None:
-    if Version(version_of_new_queries()).doubts_rounding_noise:
-        raise PlanError(
-            f"Scaler.fit: {name!r} may be zero but for rounding, and scaling would blow that up. "
-            f"If so, round it first, as with pl.col({name!r}).round(2). If its values are real, "
-            "multiply them so that the largest is about 1."
-        )
+    raise PlanError(
+        f"Scaler.fit: {name!r} may be zero but for rounding, and scaling would blow that up. "
+        f"If so, round it first, as with pl.col({name!r}).round(2). If its values are real, "
+        "multiply them so that the largest is about 1."
+    )
 
 
 class Vocabulary(_Encoder):

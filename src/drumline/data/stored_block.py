@@ -6,9 +6,8 @@ from typing import Any
 from msgspec import Struct
 
 from drumline.data.operators.work import Chunking, Output, Part, part_key
-from drumline.data.versions import CURRENT, Version
 
-__all__ = ["CURRENT", "Block", "Blocks", "Chunking", "Shape", "Version", "shapes_of"]
+__all__ = ["Block", "Blocks", "Chunking", "Shape", "shapes_of"]
 
 
 class Block(Struct, frozen=True, gc=False):

@@ -259,11 +259,9 @@ FILES_TERM = "data with its files"
 DATA_TERM = "data"
 FINGERPRINT_TERM = "fingerprint"  # The version of those two. Runs of releases 0.1.0 and 0.2.0 lack it.
 # A query that runs before `train` cannot know that an older run will be resumed on its result.
-DATASET_VERSION_VARIABLE = "DRUMLINE_DATASET_VERSION"
-MISREAD_ADVICE = (
-    "Drumline 0.1.0 or 0.2.0 saved the run. If the program, its files and its Python are unchanged, that "
-    "release misread the files, and the run has trained on wrong rows or types. Start a new run, from "
-    "load_checkpoint if its model is worth keeping"
+OLD_RUN = (
+    "a release before 0.7.0 began it, or it was planned as in one, and this release cannot give its bits. "
+    "Its checkpoint is kept. Start from its model with init_from={!r}, or finish it with Drumline 0.7.0"
 )
 
 
@@ -273,10 +271,6 @@ class OtherDataError(ResumeError):
     @property
     def run(self) -> str:
         return str(self).rpartition(" ")[2].removesuffix(")")
-
-
-class OldRunError(ResumeError):
-    """The run lacks `FINGERPRINT_TERM`, so the request must bring `old_terms`."""
 
 
 def has_raised(error: str | None) -> bool:
@@ -324,7 +318,6 @@ class OpenRun(Request[Run], id=115):
     slots_per_worker: int
     terms: dict[str, str]
     resume: bool
-    old_terms: dict[str, str] | None = None  # The same terms, as the first releases wrote them.
     min_workers: int | None = None
     opener: str | None = None  # The lease of the task or actor that asks. The run does not outlast it.
     parent: str | None = None  # The submitted job whose child process asks.

@@ -7,7 +7,6 @@ from drumline.protocol.backup_messages import AwaitBackup
 from drumline.runtime.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun
 from drumline.training.driver.run_state import TrainCall, TrainSpec
-from drumline.training.old.runs import naming_misread_file
 
 
 async def coordinate(
@@ -23,8 +22,7 @@ async def coordinate(
                 await session.leader.call(AwaitBackup(session.caller.job, call.index))
 
     try:
-        async with naming_misread_file(spec.plans.get("data")):
-            finished = await coordinator.run()
+        finished = await coordinator.run()
     except (TaskError, GangFailedError):  # The program may catch it, and finish.
         await wait_for_backup()
         raise

@@ -12,7 +12,6 @@ from drumline.data.operators.codec import codec_for
 from drumline.data.operators.work import Output
 from drumline.data.planner.flow import StoredBlocks
 from drumline.data.scheduler.stage import Needs, Stage
-from drumline.data.versions import Version
 from drumline.protocol.store_messages import Keep
 
 
@@ -26,7 +25,7 @@ def stored(heights):
             parcels[key] = [memoryview(b"".join(parts)) for parts in buckets.values()]
 
         frame = pl.DataFrame({"id": range(start, stop)})
-        context = SimpleNamespace(emit_buckets=emit_buckets, version=Version.V0_1)
+        context = SimpleNamespace(emit_buckets=emit_buckets)
         WriteBlocks(Keep.INTERMEDIATE, False)(context, iter([frame]))
     return StoredBlocks(stage, frame.schema, keep_frames=False), parcels
 

@@ -13,7 +13,6 @@ from drumline.data.operators import hot_keys, joins
 from drumline.data.planner import aggregates, planner
 from drumline.data.planner import joins as join_planning
 from drumline.data.planner.nested_aggregates import with_inner_values
-from drumline.data.versions import Version
 from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -150,7 +149,7 @@ def test_a_hot_key_is_read_a_fixed_number_of_times(monkeypatch):
     reads = []
 
     class Rows:
-        fits, context = True, type("Context", (), {"version": Version.V0_1})
+        fits, context = True, None
 
         def __init__(self, frame):
             self.frame, self.schema = frame, frame.schema
@@ -171,7 +170,7 @@ def test_a_hot_key_is_read_a_fixed_number_of_times(monkeypatch):
     assert_frame_equal(
         hot_keys.HotKey.of(Rows(frame), ("k",)).aggregate(wanted), frame.group_by("k").agg(wanted)
     )
-    assert reads.count(frame.width) == 3
+    assert reads.count(frame.width) == 5
 
 
 def test_planning_shows_polars_each_column_a_fixed_number_of_times(monkeypatch):

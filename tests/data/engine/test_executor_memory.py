@@ -13,7 +13,6 @@ import drumline as dl
 from drumline.data.operators import allocators, ranks, steps
 from drumline.data.operators.batching import rebatched, transform
 from drumline.data.planner.nested_aggregates import Rank, filtered_rows, mode_operand
-from drumline.data.versions import CURRENT
 
 c = pl.col
 
@@ -60,7 +59,7 @@ def test_a_function_keeps_no_frame_while_the_next_is_made():
         return watched(pl.DataFrame({"x": [at]}))
 
     call = steps.CallFunction("watched", watched, None, keep_frames=True)
-    context = SimpleNamespace(version=CURRENT)
+    context = SimpleNamespace()
     assert list(transform(pl.DataFrame.item, call(context, transform(make, range(3))))) == [0, 1, 2]
 
 

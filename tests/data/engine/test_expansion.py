@@ -7,9 +7,8 @@ import pytest
 import drumline as dl
 from drumline.data import actions as api
 from drumline.data.operators import expansion
-from drumline.data.planner import sizes
-from drumline.data.resuming import RECORDS_OF_OLD_RELEASES, rematerialized
-from drumline.data.versions import CURRENT
+from drumline.data.planner import record, sizes
+from drumline.data.resuming import rematerialized
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -110,25 +109,12 @@ def test_no_key_is_cut_before_a_function(plan):
     assert plan().map_batches(rows_by_key).collect()["k"].sort().to_list() == list(range(100))
 
 
-@pytest.mark.parametrize("before", [unchanged, lambda rows: rows.map_batches(unchanged)])
-@pytest.mark.parametrize("after", [unchanged, lambda rows: rows.with_row_index()])
-def test_the_sides_of_a_split_agree_though_only_one_goes_to_a_function(before, after, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-
-    def total(frame):
-        return frame.select((c("id") * 400 + c("n").fill_null(0)).sum()).item()
-
-    one, other = after(exploded(before(keyed()))).random_split([0.5, 0.5])
-    sides = one.collect(), other.map_batches(unchanged).collect()
-    assert sum(map(total, sides)) == total(exploded(keyed().collect()))
-
-
 def test_planning_does_not_go_back_through_earlier_materialized_results():
     older = newer = dl.range(10).materialize()
     for _ in range(45):  # There are a billion paths back to the first.
         older, newer = newer, dl.concat([older, newer]).unique().materialize()
     assert newer.count() == 10
-    assert api.count(rematerialized(newer.plan, RECORDS_OF_OLD_RELEASES[-1])) == 10
+    assert api.count(rematerialized(newer.plan, record.encode_blob(record.VERSION, []))) == 10
 
 
 def test_cuts_do_not_depend_on_how_many_rows_are_summed_at_once(monkeypatch):
@@ -136,6 +122,6 @@ def test_cuts_do_not_depend_on_how_many_rows_are_summed_at_once(monkeypatch):
     expected = np.random.default_rng(0).pareto(1, 5000) * 3000.3
     blocks = np.cumsum(expected) // sizes.BLOCK_BYTES
     monkeypatch.setattr(expansion, "SUMMED_ROWS", 7)
-    parts = expansion.Expand(None, lambda *_: expected, ())._parts(frame, CURRENT)
+    parts = expansion.Expand(None, lambda *_: expected, ())._parts(frame)
     assert [part["id"][0] for part in parts] == [0, *(np.flatnonzero(np.diff(blocks)) + 1)]
     assert len(parts) > 5

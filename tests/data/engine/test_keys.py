@@ -6,9 +6,8 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.operators.keys import hash_keys, key_codes
+from drumline.data.operators.keys import hash_keys, key_codes, low_words
 from drumline.data.operators.skewed_joins import COUNT, CountPairs
-from drumline.data.versions import CURRENT, Version
 
 c = pl.col
 NUMBERS = pl.DataFrame({"id": range(4096)})
@@ -35,13 +34,13 @@ KEYS = {
 
 
 def hashes(column):
-    return hash_keys(column.to_frame("key"), ["key"], CURRENT).tolist()
+    return hash_keys(column.to_frame("key"), ["key"]).tolist()
 
 
 @pytest.mark.parametrize("kind", KEYS)
 def test_distinct_keys_have_distinct_hashes(kind):
     keys = NUMBERS.select(KEYS[kind]).to_series()
-    assert len(set(hashes(keys))) == len(set(key_codes([keys], CURRENT))) == len(keys)
+    assert len(set(hashes(keys))) == len(set(key_codes([keys]))) == len(keys)
 
 
 @pytest.mark.parametrize(
@@ -65,7 +64,7 @@ def test_keys_that_differ_only_in_their_high_half_are_split(connected):
 
 
 def test_pairs_are_counted_without_pairing_the_keys_of_one_hash(monkeypatch):
-    """For a run of 0.3.0, all these keys have one hash."""
+    monkeypatch.setattr("drumline.data.operators.keys._hash_wide_integers", low_words)
     counts = NUMBERS[:100].select(HIGH.alias("key"), pl.lit(2, pl.Int64).alias(COUNT))
     share = SimpleNamespace(schema=counts.schema, frames=lambda: [counts])
     side = SimpleNamespace(keys=("key",), share=lambda *_: share)
@@ -76,6 +75,6 @@ def test_pairs_are_counted_without_pairing_the_keys_of_one_hash(monkeypatch):
         return joined
 
     monkeypatch.setattr(pl.DataFrame, "join", measured)
-    context = SimpleNamespace(version=Version.V0_3, note=lambda layout: notes.append(layout))
+    context = SimpleNamespace(note=lambda layout: notes.append(layout))
     CountPairs((side, side))(context, (None, None))
     assert (notes, heights) == ([b"40000"], [1])

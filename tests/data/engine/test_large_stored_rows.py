@@ -83,12 +83,6 @@ def test_a_huge_output_is_shared_out(stages):
     assert len(stages[-1].needs) > TASKS
 
 
-def test_the_runs_of_earlier_releases_keep_their_plans(stages, monkeypatch):
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", "5")
-    checked_groups(with_values(dl.range(ROWS, TASKS)).materialize(), c("id") % 500)
-    assert [stage.name.split()[-1] for stage in stages] == ["materialize", "shuffle", "collect"]
-
-
 def test_an_executor_holds_only_so_many_groups(monkeypatch):
     monkeypatch.setattr(sizes, "FRAME_BYTES", 2000)
     monkeypatch.setattr(groups, "HELD_GROUP_BYTES", 4000)

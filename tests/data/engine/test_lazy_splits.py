@@ -230,18 +230,14 @@ print(json.dumps(rows.map_batches(describe).collect().to_dict(as_series=False)),
 """
 
 
-def frames_of_large_partitions(cluster, version=""):
-    cluster.start(
-        f"import os; os.environ['DRUMLINE_DATASET_VERSION'] = '{version}'" + PRELUDE + LARGE, cluster.work
-    ).wait()
+def frames_of_large_partitions(cluster):
+    cluster.start(PRELUDE + LARGE, cluster.work).wait()
     frames = json.loads((cluster.work / "out").read_text())
     assert (sum(frames["len"]), sum(frames["keys"])) == (8_000_000, 100_000)
     return frames
 
 
-def test_a_large_partition_needs_no_third_pass_and_an_old_run_keeps_its_frames(make_cluster):
+def test_a_large_partition_needs_no_third_pass(make_cluster):
     cluster = make_cluster(nodes=1, slots=1)
     frames = frames_of_large_partitions(cluster)
     assert not any(frames["is_rewritten"]) and 16 * max(frames["len"]) < 9 * 2**20
-    old = frames_of_large_partitions(cluster, 5)
-    assert all(old["is_rewritten"]) and old["len"][::4] == [499280, 80, 498480, 493920, 501440]  # From 0.5.0.

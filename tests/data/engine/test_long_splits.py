@@ -10,7 +10,6 @@ from drumline.data.io.source import Tally
 from drumline.data.logical.plan import sources_of
 from drumline.data.operators.blocks import ReadSplit
 from drumline.data.planner import sizes
-from drumline.data.versions import CURRENT
 
 ROWS = 1_000_000
 
@@ -22,12 +21,10 @@ def path(tmp_path_factory):
     return path
 
 
-@pytest.mark.parametrize(("version", "tasks"), [("5", 4), ("6", 1)])
-def test_only_new_queries_have_them(connected, path, monkeypatch, version, tasks):
+def test_a_huge_input_has_them(connected, path, monkeypatch):
     monkeypatch.setattr(sizes, "HUGE_INPUT_BYTES", sizes.MIB)
-    monkeypatch.setenv("DRUMLINE_DATASET_VERSION", version)
     stored = dl.read_csv(path).materialize()
-    assert len(stored.plan.result.stored.stage.needs) == tasks
+    assert len(stored.plan.result.stored.stage.needs) == 1
     assert stored.collect()["id"].to_list() == list(range(ROWS))
 
 
@@ -39,7 +36,7 @@ def test_the_parts_have_each_row_once(path, monkeypatch):
     [source], lengths, read = sources_of(dl.read_csv([path, path]).plan), [], FileSource.read
     monkeypatch.setattr(FileSource, "read", noting)
     monkeypatch.setattr(sizes, "MAX_SPLIT_BYTES", sizes.MIB)
-    context, splits = SimpleNamespace(tally=Tally(), version=CURRENT), source.splits(source.pin(), 10**7)
+    context, splits = SimpleNamespace(tally=Tally()), source.splits(source.pin(), 10**7)
     with ReadSplit(source, None, None).reading_ahead(context, splits) as reader:
         ids = [id for split in splits for frame in reader(context, split) for id in frame["id"]]
     assert ids == [*range(ROWS)] * 2

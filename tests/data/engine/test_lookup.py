@@ -7,7 +7,6 @@ import pytest
 from drumline.data.operators import keys as key_hashes
 from drumline.data.operators import lookup
 from drumline.data.operators.lookup import KeyFilter, KeyIndex
-from drumline.data.versions import CURRENT
 
 c = pl.col
 KEYS = {
@@ -40,7 +39,7 @@ def test_every_row_finds_its_partners_in_order(kind, nulls_equal, held):
     expected = passing.with_row_index().join(
         held.with_row_index(), on=held.columns, nulls_equal=nulls_equal, maintain_order="left_right"
     )
-    index = KeyIndex.of(held.get_columns(), nulls_equal, CURRENT)
+    index = KeyIndex.of(held.get_columns(), nulls_equal)
     assert pairs_of(index, passing.get_columns()) == expected.select("index", "index_right").rows()
 
 
@@ -54,13 +53,9 @@ def test_a_narrow_range_of_keys_is_filtered_exactly(least, span):
 
 
 def test_keys_that_share_a_code_are_told_apart(monkeypatch):
-    monkeypatch.setattr(
-        lookup, "key_codes", lambda keys, _: key_hashes.key_codes([keys[0].str.len_chars()], CURRENT)
-    )
-    assert pairs_of(KeyIndex.of([pl.Series(["a", "bb"])], False, CURRENT), [pl.Series(["cc", "bb"])]) == [
-        (1, 1)
-    ]
-    assert KeyIndex.of([pl.Series(["a", "b"])], False, CURRENT) is None
+    monkeypatch.setattr(lookup, "key_codes", lambda keys: key_hashes.key_codes([keys[0].str.len_chars()]))
+    assert pairs_of(KeyIndex.of([pl.Series(["a", "bb"])], False), [pl.Series(["cc", "bb"])]) == [(1, 1)]
+    assert KeyIndex.of([pl.Series(["a", "b"])], False) is None
 
 
 @pytest.mark.parametrize("stride", [1, 7, 2**10, 2**32, 10**9])

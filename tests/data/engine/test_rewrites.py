@@ -66,16 +66,9 @@ def table(tmp_path):
     return tmp_path / "fares"
 
 
-@pytest.mark.parametrize(
-    "rows",
-    [
-        "rows = dl.read_parquet(TABLE).materialize()",
-        "import os; os.environ['DRUMLINE_DATASET_VERSION'] = '5'; "
-        "rows, rest = dl.read_parquet(TABLE).random_split([0.5, 0.5]); rest.count()",
-    ],
-)
-def test_rows_that_were_listed_earlier_do_not_replace_newer_files(shared_cluster, table, rows):
-    steps = f"{rows}; produce('second'); rows.write_parquet(TABLE, overwrite=True)"
+def test_rows_that_were_listed_earlier_do_not_replace_newer_files(shared_cluster, table):
+    steps = "rows = dl.read_parquet(TABLE).materialize(); "
+    steps += "produce('second'); rows.write_parquet(TABLE, overwrite=True)"
     program = shared_cluster.run(HEAD + STEPS.format(table=table) + steps, table, check=False)
     assert column(table, "fare") == [1, 1], program.output
     assert "second.parquet" in program.output

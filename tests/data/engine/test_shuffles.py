@@ -21,7 +21,6 @@ from drumline.data.planner import sizes
 from drumline.data.planner.aggregates import recombining
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
-from drumline.data.versions import CURRENT
 from drumline.storage.object_reader import Found
 from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, most_redone, scans, usual_node
 from tests.support.waiting import wait_for
@@ -76,7 +75,7 @@ def test_large_pieces_with_nulls_have_the_bytes_and_buckets_of_small_ones(monkey
 
     def written():
         made = []
-        context = SimpleNamespace(version=CURRENT, emit_buckets=lambda *given: made.append(given))
+        context = SimpleNamespace(emit_buckets=lambda *given: made.append(given))
         WriteBuckets(3, ByHash("test", ("n", "text")))(context, iter([frame]))
         [(part, buckets, _)] = made
         return part, list(buckets.values())
@@ -111,7 +110,7 @@ def test_a_large_bucket_is_taken_for_one_key_only_if_every_row_has_it(connected,
 
 def scattered(frame, count):
     made = []
-    context = SimpleNamespace(version=CURRENT, emit_buckets=lambda *given: made.append(given))
+    context = SimpleNamespace(emit_buckets=lambda *given: made.append(given))
     WriteBuckets(count, ByHash("test", ("id",)))(context, iter([frame]))
     [(part, buckets, _)] = made
     return part, list(map(memoryview, buckets.values()))
@@ -216,7 +215,7 @@ def test_a_second_pass_combines_the_partial_aggregates_of_many_maps():
     shrink = Fused((Operation("group_by", partial(aggregate, ["k"], merges)),))
     rows = pl.DataFrame({"id": range(1000)}).with_columns(k=pl.col("id") % 10)
     frames = (aggregate(["k"], partials, part.lazy()).collect() for part in rows.iter_slices(50))
-    [combined] = Recombine(Combine(("k",), shrink, Fused(()), CURRENT))(None, frames)
+    [combined] = Recombine(Combine(("k",), shrink, Fused(())))(None, frames)
     assert combined.rows() == [(k, 100, 990 + k) for k in range(10)]
     assert combined["n"].dtype == pl.UInt64, "a hot key can have over 2**32 rows"
 

@@ -7,7 +7,6 @@ from polars.testing import assert_frame_equal
 
 from drumline.data.operators.sums import LEAST_ROWS, Sums
 from drumline.data.planner import aggregates
-from drumline.data.versions import CURRENT
 
 c, n = pl.col, pl.col("n")
 DRAW = n.hash(1)
@@ -42,15 +41,13 @@ def test_sums_equal_polars(keys):
         ]
     )
     frame = pl.concat([TABLE[:100], TABLE[100:]], rechunk=False)
-    assert_frame_equal(
-        Sums.of(keys, expressions, CURRENT)(frame), by_polars(TABLE, keys, expressions), rel_tol=1e-14
-    )
+    assert_frame_equal(Sums.of(keys, expressions)(frame), by_polars(TABLE, keys, expressions), rel_tol=1e-14)
 
 
 def test_both_halves_of_a_mean_are_sums():
     halves = aggregates.split(["many"], [c("x").mean(), pl.len()], TABLE.schema)
-    partials = Sums.of(["many"], halves.partial, CURRENT)(TABLE)
-    merged = Sums.of(["many"], halves.merge, CURRENT)(pl.concat([partials] * 2))
+    partials = Sums.of(["many"], halves.partial)(TABLE)
+    merged = Sums.of(["many"], halves.merge)(pl.concat([partials] * 2))
     assert_frame_equal(merged, by_polars(pl.concat([TABLE] * 2), ["many"], [c("x").mean(), pl.len()]))
 
 
@@ -59,9 +56,9 @@ def test_both_halves_of_a_mean_are_sums():
     [n.max(), n, n.sum() + n, pl.lit(1).sum(), pl.lit(1), n.filter(n > 3).sum(), (n - n.sum()).sum()],
 )
 def test_other_aggregates_are_left_to_polars(expression):
-    assert Sums.of(["few"], named([expression]), CURRENT) is None
+    assert Sums.of(["few"], named([expression])) is None
 
 
 @pytest.mark.parametrize("expression", [c("odd").sum(), c("text").count(), c("few").sum(), c("absent").sum()])
 def test_nulls_other_types_and_errors_are_left_to_polars(expression):
-    assert Sums.of(["few"], named([expression]), CURRENT)(TABLE) is None
+    assert Sums.of(["few"], named([expression]))(TABLE) is None

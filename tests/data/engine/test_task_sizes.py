@@ -9,13 +9,12 @@ from drumline.data.operators.exchange import WriteBuckets
 from drumline.data.planner import sizes
 from drumline.data.planner.flow import Branch, Input
 from drumline.data.planner.query import Query
-from drumline.data.versions import CURRENT
 from drumline.protocol.store_messages import Keep
 
 
 def per_task(total_bytes, sink):
     splits = [Input(None, sizes.MAX_SPLIT_BYTES)] * (total_bytes // sizes.MAX_SPLIT_BYTES)
-    return Query._partitions_per_task(SimpleNamespace(version=CURRENT), Branch(None, splits), sink)
+    return Query._partitions_per_task(SimpleNamespace(), Branch(None, splits), sink)
 
 
 @pytest.mark.parametrize("sink", [WriteBuckets(256, None), WriteBlocks(Keep.INTERMEDIATE, False)])

@@ -85,7 +85,7 @@ def test_delta_in_s3(tmp_path, s3_store, shared_cluster):
     check(rows, expected := tables.delta_rows(tmp_path), FILTERS)
     assert_frame_equal(rows.collect().sort("id"), expected.sort("id"))
     assert {request.signer for request in s3_store.requests} == {"key"}
-    del s3_store.objects[rows.plan.source.listed_files()[0].path.removeprefix("s3://b/")]
+    del s3_store.objects[rows.plan.source.sampled_files[0].path.removeprefix("s3://b/")]
     with pytest.raises(dl.DataLostError, match="vacuumed"):
         rows.collect()
 

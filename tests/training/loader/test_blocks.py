@@ -1,4 +1,4 @@
-"""Any run of a stored block decodes to exact values, or in version 1 to what Polars' `to_numpy` gives."""
+"""Any run of a stored block decodes to exact values."""
 
 import datetime as dt
 import re
@@ -10,8 +10,7 @@ import pytest
 
 from drumline.errors import PlanError
 from drumline.training.loader.arrays import arrange
-from drumline.training.loader.blocks import Records, encode, layout_of, read_note
-from drumline.training.loader.versions import BLOCK_FORMATS
+from drumline.training.loader.blocks import Records, encode, layout_of, read_note, same_types
 
 DAY = dt.datetime(2020, 1, 2, 3, 4, 5)
 COLUMNS = [
@@ -52,13 +51,13 @@ OTHER_THAN_TO_NUMPY = {"null", "struct", "mixed struct"}
 BIG = 2**60 + 1
 
 
-def stored_block(frame, version):
-    buffers, note = BLOCK_FORMATS[version].encode(frame)
-    return memoryview(b"".join(buffers)), layout_of(BLOCK_FORMATS[version].read_note(note)[0])
+def stored_block(frame):
+    buffers, note = encode(frame)
+    return memoryview(b"".join(buffers)), layout_of(read_note(note)[0])
 
 
-def read(frame, start, stop, order, version=2):
-    stored, layout = stored_block(frame, version)
+def read(frame, start, stop, order):
+    stored, layout = stored_block(frame)
     records = np.frombuffer(stored, layout.record, stop - start, start * layout.record.itemsize)
     return arrange([Records(layout, records, stored)], layout.columns, np.array(order))
 
@@ -67,11 +66,9 @@ def read(frame, start, stop, order, version=2):
     "columns", [COLUMNS, *([c] for c in COLUMNS)], ids=["all", *(c.name for c in COLUMNS)]
 )
 @pytest.mark.parametrize(("start", "stop", "order"), [(0, 4, [3, 1, 0, 2]), (1, 3, [1, 0]), (3, 4, [0])])
-@pytest.mark.parametrize("version", [1, 2])
-def test_values_are_those_of_to_numpy(columns, start, stop, order, version):
-    if version > 1:
-        columns = [c for c in columns if c.name not in REFUSED | OTHER_THAN_TO_NUMPY] or COLUMNS[:1]
-    arrays = read(pl.DataFrame(columns), start, stop, order, version)
+def test_values_are_those_of_to_numpy(columns, start, stop, order):
+    columns = [c for c in columns if c.name not in REFUSED | OTHER_THAN_TO_NUMPY] or COLUMNS[:1]
+    arrays = read(pl.DataFrame(columns), start, stop, order)
     assert list(arrays) == [column.name for column in columns]
     for column in columns:
         got, expected = arrays[column.name], column.to_numpy()[start:stop][order]
@@ -90,11 +87,10 @@ def test_integers_too_wide_for_numpy_come_as_python_integers():
 
 
 @pytest.mark.parametrize("other", [{"b": [1]}, {"a": np.ones((1, 2))}, {"a": [DAY]}])
-@pytest.mark.parametrize("version", [1, 2])
-def test_blocks_that_disagree_about_their_columns_are_refused(other, version):
-    first, second = (stored_block(pl.DataFrame(data), version)[1].columns for data in ({"a": [1]}, other))
+def test_blocks_that_disagree_about_their_columns_are_refused(other):
+    first, second = (stored_block(pl.DataFrame(data))[1].columns for data in ({"a": [1]}, other))
     with pytest.raises(PlanError, match="block"):
-        BLOCK_FORMATS[version].merge_columns(first, second)
+        same_types(first, second)
 
 
 @pytest.mark.parametrize(

@@ -21,11 +21,11 @@ from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
 from drumline.training.loader import batches as loader
 from drumline.training.loader import chunks, locator, prefetch
+from drumline.training.loader.blocks import encode
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.reader import RowReader
 from drumline.training.loader.service import RowService, open_rows
-from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
-from drumline.training.old import epoch_plan as version1
+from drumline.training.loader.versions import header_of, read_header
 
 KEY = b"k" * 32
 
@@ -36,7 +36,7 @@ class MemoryBlockStream:
     may_keep_all = True
 
     def __init__(self, frames, rules, loop):
-        self.rules, self.encode = rules, BLOCK_FORMATS[rules.version].encode
+        self.rules, self.encode = rules, encode
         self.frames, self.loop, self.failed = frames, loop, loop.create_future()
         self.blocks, self.objects, self.live, self.wanted = {}, {}, set(), []
         self.made, self.peak_bytes, self.stalled = Counter(), 0, False
@@ -363,14 +363,6 @@ def test_resuming_does_not_remake_the_skipped_part(rig):
     assert len(second.stream.made) == 10
 
 
-def test_in_version_1_nulls_in_one_block_widen_the_column_in_every_batch(rig):
-    frames = [[pl.DataFrame({"id": [1, 2]})], [pl.DataFrame({"id": [None, 4, 5]})]]
-    old = rig(frames, Rules(2, 0, True, 1, **version1.SIZES))
-    batches = [batch["id"] for _, step in old.steps(1, 1) for batch in step]
-    assert {batch.dtype for batch in batches} == {np.dtype("f8")}
-    np.testing.assert_array_equal(np.sort(np.concatenate(batches)), [1, 2, 4, 5, np.nan])
-
-
 def test_a_column_whose_type_changes_between_blocks_is_refused(rig):
     frames = [[pl.DataFrame({"id": [2**60 + 1]})], [pl.DataFrame({"id": [0.5]})]]
     with pytest.raises(PlanError, match="'id' is int64 in one block of rows and float64"):
@@ -396,19 +388,16 @@ def test_the_tail_leaves_no_batch_under_two_rows_and_resumes_from_any_step(rig, 
     [
         (Rules(2, 0, True), 43, [[6, 6], [6, 5]]),
         (Rules(2, 0, True), 44, [[10, 10], [2, 2]]),
-        (Rules(2, 0, True, 1, **version1.SIZES), 41, [[10, 10], [1, 0]]),
     ],
 )
-def test_only_a_short_tail_of_the_current_version_is_spread(rig, rules, total, last_lengths):
+def test_only_a_short_tail_is_spread(rig, rules, total, last_lengths):
     steps = ids_of(rig(frames_of([[total]]), rules).steps(1, 10))
     assert [list(map(len, batches)) for _, batches in steps] == [[10, 10], *last_lengths]
 
 
-def test_a_record_keeps_its_version_and_sizes_whatever_the_defaults_become():
-    for rules in (small_rules(2), Rules(2, 1, True, 1, **version1.SIZES)):
-        today = Rules(2, 1, True, buffer_bytes=1, partitions_per_label=1)
-        assert read_header(header_of(rules) + b"the\nrest", today) == (rules, b"the\nrest")
-    assert header_of(rules) == b"epoch plan 1\n"
+def test_a_record_keeps_its_sizes_whatever_the_defaults_become():
+    rules, today = small_rules(2), Rules(2, 1, True, buffer_bytes=1, partitions_per_label=1)
+    assert read_header(header_of(rules) + b"the\nrest", today) == (rules, b"the\nrest")
 
 
 def test_a_repeated_pass_is_the_same_and_keeps_its_rows(rig):

@@ -11,10 +11,27 @@ import xxhash
 from drumline.training.loader.assignment import assign
 from drumline.training.loader.blocks import encode, read_note
 from drumline.training.loader.labels import Label
-from drumline.training.loader.plan import MB, VERSION, EpochPlan, Rules
-from drumline.training.old import epoch_plan as version1
+from drumline.training.loader.plan import MB, EpochPlan, Rules
 
 Block = namedtuple("Block", "rows size labels", defaults=[()])
+KEPT_SIZES = {
+    "narrowest": 8,
+    "wide": 256,
+    "widest": 4096,
+    "first_epoch_windows": 20,
+    "first_window": 64,
+    "window_bytes": 16 * MB,
+    "small_dataset_bytes": 256 * MB,
+    "buffer_bytes": 2 * MB,
+    "ranges_per_buffer": 32,
+    "partitions_per_label": 0,
+    "most_ranges_per_buffer": 0,
+    "fewest_batch_rows": 0,
+    "chunk_bytes": 0,
+    "fewest_chunks": 0,
+    "large_gang": 0,
+    "traded_one_in": 0,
+}
 CHUNK_SIZES = {"chunk_bytes": MB // 8, "fewest_chunks": 16, "large_gang": 16, "traded_one_in": 16}
 
 
@@ -182,9 +199,8 @@ def test_the_last_window_has_every_label_in_proportion(seed):
 @pytest.mark.parametrize(
     ("rules", "labels", "digest"),
     [
-        (Rules(3, 5, True, 1, **version1.SIZES), 1, "c184c434318e2889"),
-        (Rules(3, 5, True, VERSION, **(version1.SIZES | {"partitions_per_label": 6})), 4, "18e21c412ab977bf"),
-        (Rules(3, 5, True, VERSION, **(version1.SIZES | CHUNK_SIZES)), 1, "d557f51634514903"),
+        (Rules(3, 5, True, **(KEPT_SIZES | {"partitions_per_label": 6})), 4, "18e21c412ab977bf"),
+        (Rules(3, 5, True, **(KEPT_SIZES | CHUNK_SIZES)), 1, "d557f51634514903"),
     ],
 )
 def test_the_plan_changes_only_with_its_version_or_sizes(rules, labels, digest):

@@ -13,7 +13,7 @@ import msgspec
 import polars as pl
 import polars.selectors as cs
 
-from drumline.data.io.drift import OnlyNulls, in_microseconds, says_nothing, spelled_as
+from drumline.data.io.drift import OnlyNulls, says_nothing, spelled_as
 from drumline.data.io.formats import Format, ReadRequest
 from drumline.data.io.hive import (
     check_dates,
@@ -128,9 +128,6 @@ class FileSource:
         """The inodes or ETags of those files, as this process last listed them."""
         return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
 
-    def listed_files(self) -> list[File]:
-        return self._listing.files()[0]
-
     def _find_columns(
         self,
         files: list[File],
@@ -233,15 +230,6 @@ class FileSource:
         other._stored, other.schema = self._stored | dict(types), pl.Schema({**self.schema, **types})
         return other
 
-    def without_guessed_nanoseconds(self) -> Self:
-        """As release 0.4.0 read the files. The finer digits are dropped, as for a type that was chosen."""
-        changed = {name: in_microseconds(self._stored[name]) for name in self.guessed}
-        changed = {name: dtype for name, dtype in changed.items() if dtype != self._stored[name]}
-        other = self.retyped(changed)
-        other.sampled_schema = pl.Schema(self.sampled_schema | changed)
-        other.guessed = [name for name in self.guessed if name not in changed]
-        return other
-
     def for_executors(self) -> Self:
         reader = copy.copy(self)
         del reader._listing  # It may name 100,000 paths.
@@ -277,7 +265,7 @@ class FileSource:
             own = partition_of("/".join(last_partitions(loss.folder)))
             keys = {key: self.schema[key] for key in own if key in self.schema and self._reads_folders}
             with suppress(InputError, pl.exceptions.PolarsError):
-                values = pl.DataFrame(partition_values(loss.folder, keys, PLAIN_SCAN))
+                values = pl.DataFrame(partition_values(loss.folder, keys))
                 if (tests := tests_of_keys(predicate, keys)) and values.filter(tests).is_empty():
                     continue
             raise InputError(loss.complaint)
@@ -316,7 +304,7 @@ class FileSource:
             wanted = {
                 each
                 for each in folders
-                if pl.DataFrame(partition_values(each, self.hive, options)).filter(tests).height
+                if pl.DataFrame(partition_values(each, self.hive)).filter(tests).height
             }
             portions = [portion for portion in portions if _folder(portion.file) in wanted]
         return portions
@@ -352,7 +340,7 @@ class FileSource:
             return folder, portion.file.path if self._path_column in used else ""
 
         for (folder, path), run in groupby(portions, origin):
-            partition = partition_values(folder, self.hive, options)
+            partition = partition_values(folder, self.hive)
             if tests and pl.DataFrame(partition).filter(tests).is_empty():
                 continue
             constants = [pl.lit(value).first() for value in partition if value.name in used]

@@ -44,7 +44,7 @@ class ReadRequest:
     def with_keys(self, rows: pl.LazyFrame, folder: str, keys: Sequence[str]) -> pl.LazyFrame:
         """Fills the nulls of these columns with the folder's values."""
         wanted = {key: self.schema[key] for key in keys if key in self.needed}
-        values = partition_values(folder, wanted, self.options)
+        values = partition_values(folder, wanted)
         return rows.with_columns(cs.by_name(each.name).fill_null(pl.lit(each).first()) for each in values)
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:

@@ -9,7 +9,6 @@ import polars as pl
 
 from drumline.data.io.hive import as_text, folder_name, partition_of, partition_values
 from drumline.data.io.leftovers import is_partition
-from drumline.data.io.source import PLAIN_SCAN
 from drumline.errors import InputError, PlanError
 
 Partitions = Mapping[str, Iterable[Any]]
@@ -89,6 +88,6 @@ def _column_of(operator: str, key: object, values: object) -> pl.Series:
 def _value_in(name: str, key: str, dtype: pl.DataType) -> list[object] | None:
     """In a list, and in a form that is equal for equal values. None if the name has none of that type."""
     with suppress(InputError):
-        [value] = partition_values(name, {key: dtype}, PLAIN_SCAN)
+        [value] = partition_values(name, {key: dtype})
         return [as_text(value).item()]
     return None

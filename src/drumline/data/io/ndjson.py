@@ -189,7 +189,7 @@ class NdjsonFormat:
         self, frame: pl.DataFrame, data: bytes, strict: bytes, request: ReadRequest
     ) -> pl.DataFrame:
         """The frame was parsed from `strict`, which has a null for each NaN of `data`."""
-        if request.options.takes_nan_for_null if self.nan_as_null is None else self.nan_as_null:
+        if self.nan_as_null:
             return frame
         types = {name: frame.schema[name] for name in request.needed if json_nans.lacks_floats(frame[name])}
         if not types:

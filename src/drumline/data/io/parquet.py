@@ -186,7 +186,7 @@ class _Reader:
                 if named.get(name) in (as_text(key).item() or None, key.cast(pl.String).item() or None)
             }
             news = {name: request.schema[name] for name in named if name not in kept}
-            values = partition_values(folder, news, request.options)
+            values = partition_values(folder, news)
             self._keyed = {(columns, folder): columns.with_values(values)}
         footer = copy.copy(footer)
         footer.columns = self._keyed[columns, folder]

@@ -42,8 +42,6 @@ class ScanOptions(NamedTuple):
     key_test: pl.Expr | None = None
     key_ranges: Sequence[KeyRange] = ()  # For leaving out row groups and folders. No row is tested by them.
     parses_plain_lines: bool = False  # Without Polars, which gives the same rows another size.
-    takes_nan_for_null: bool = False  # In JSON, unless the reader says otherwise. It is for old runs.
-    takes_empty_key_for_null: bool = False  # In a folder's name, even among texts. For old runs too.
 
 
 PLAIN_SCAN = ScanOptions()

@@ -50,19 +50,18 @@ from drumline.data.logical.trees import (
 )
 from drumline.data.logical.window_nodes import Totals, Window, name_of
 from drumline.data.operators.codec import DataType, leaves_of, map_leaves
-from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 Node = TypeVar("Node", bound=Plan)
 
-_MAY_WRAP = re.compile(
+_OPERATIONS = (
     r'"op": ?"(?:Plus|Minus|Multiply)"|"(?:Product|CumProd|Pow|SumHorizontal|SumBy|Diff)"|"function": ?"Sum"'
     r'|"(?:List|Array)Expr": ?"Sum"|"function": ?"(?:Abs|Negate)"|"evaluation":.*?"(?:Sum|CumSum)"'
 )
 # The lowest integer over -1 wraps round, so only a divisor that is plainly not -1 needs no check.
 _DIVISION = r'"FloorDivide",(?! ?"right": ?\{"Literal": ?\{"Dyn": ?\{"\w+": ?\d)'
 _SQL_PRODUCT = r'"Binary": ?"Mul"'
-_MAY_WRAP_AT_ALL = re.compile(f"{_MAY_WRAP.pattern}|{_DIVISION}|{_SQL_PRODUCT}|{wrapping_functions.PATTERN}")
+_MAY_WRAP = re.compile(f"{_OPERATIONS}|{_DIVISION}|{_SQL_PRODUCT}|{wrapping_functions.PATTERN}")
 _SUMS = re.compile(r'\{"(?:Sum|CumSum)":')
 _FAILED_CAST = re.compile(r"(?s)conversion from `i128` to `([iu])(\d+)` failed.*?values: \[(-?\d+)")
 _FAILED_PRODUCT = re.compile(r"(?s)conversion from `i16` to `i8` failed.*?values: \[31415\b")
@@ -106,19 +105,14 @@ def refusal(error: BaseException) -> PlanError | None:
     return None
 
 
-def _pattern(version: Version) -> re.Pattern[str]:
-    return _MAY_WRAP_AT_ALL if version.checks_all_arithmetic else _MAY_WRAP
-
-
-def may_wrap(expressions: Sequence[pl.Expr], version: Version) -> bool:
+def may_wrap(expressions: Sequence[pl.Expr]) -> bool:
     """Whether `checked` may change any, given a schema."""
-    return any(_pattern(version).search(each.meta.serialize(format="json")) for each in expressions)
+    return any(_MAY_WRAP.search(each.meta.serialize(format="json")) for each in expressions)
 
 
 def checked(
     expressions: Sequence[pl.Expr],
     schema: pl.Schema,
-    version: Version,
     keys: Sequence[str] = (),
     is_filter: bool = False,
 ) -> tuple[pl.Expr, ...]:
@@ -126,22 +120,21 @@ def checked(
     results: list[pl.Expr] = []
     with deep_recursion():
         for expression in expressions:
-            outputs = columns_of(expression, schema, keys, version) if may_wrap([expression], version) else []
-            checker = _Checker(schema, version, is_filter)
+            outputs = columns_of(expression, schema, keys) if may_wrap([expression]) else []
+            checker = _Checker(schema, is_filter)
             changed = [_checked(with_true_types(each, schema), checker) for each in outputs]
             results += [expression] if all(a is b for a, b in zip(changed, outputs, strict=True)) else changed
     return tuple(results)
 
 
 def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) -> pl.Expr:
-    if not may_wrap([expression], checker.version):
+    if not may_wrap([expression]):
         return expression
     if (given := readable_tree(expression)) is None or has_several(given):
         checker.refuse_what_may_wrap(finite_tree(expression.meta.serialize(format="json")))
         return expression
     given = rewrite(given, with_kept_name)
-    if checker.version.checks_all_arithmetic:
-        given = rewrite(given, checker.as_plain_product)
+    given = rewrite(given, checker.as_plain_product)
     tree = with_operands(given, checker.window_call) if is_window else checker.exact(given)
     if tree == given:
         return expression
@@ -152,7 +145,7 @@ def _checked(expression: pl.Expr, checker: "_Checker", is_window: bool = False) 
     )
 
 
-def with_checks(node: Node, schema: pl.Schema, version: Version) -> Node:
+def with_checks(node: Node, schema: pl.Schema) -> Node:
     """A row-wise node or one of totals, for an input of this schema. Its own schema stays."""
     match node:
         case nodes.Filter(predicate=predicate):
@@ -161,7 +154,7 @@ def with_checks(node: Node, schema: pl.Schema, version: Version) -> Node:
             field = "expressions"
         case _:
             return node
-    made = checked(given, schema, version, is_filter=field == "predicate")
+    made = checked(given, schema, is_filter=field == "predicate")
     if len(made) == len(given) and all(a is b for a, b in zip(made, given, strict=True)):
         return node
     object.__setattr__(other := copy.copy(node), field, made[0] if field == "predicate" else made)
@@ -173,25 +166,24 @@ class CheckedOnArrival:
     """Applies a node that follows a function, whose types only its frames show."""
 
     node: nodes.Computation
-    version: Version
     _last: tuple[pl.Schema, nodes.Computation] | None = None
 
     def __call__(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         if (schema := rows.collect_schema()) != (self._last and self._last[0]):
             self.node.apply(rows).collect_schema()  # So that Polars' own complaints come first.
-            mend_times(node := copy.copy(with_checks(self.node, schema, self.version)), schema)
+            mend_times(node := copy.copy(with_checks(self.node, schema)), schema)
             self._last = schema, node
         assert self._last is not None
         return self._last[1].apply(rows)
 
 
-def window_with_checks(node: Window, schema: pl.Schema, version: Version) -> tuple[Window, list[pl.Expr]]:
+def window_with_checks(node: Window, schema: pl.Schema) -> tuple[Window, list[pl.Expr]]:
     """The window with wide or further results, and the selection that checks them and gives its own."""
     calls, outputs, rows = list[pl.Expr](), list(node.outputs), without_rows(schema)
     results, plain = [pl.selectors.by_name(schema).as_expr()], rows
     with deep_recursion():
         for call in node.expressions:
-            checker, result = _Checker(rows.collect_schema(), version), pl.col(name := name_of(call))
+            checker, result = _Checker(rows.collect_schema()), pl.col(name := name_of(call))
             dtype = (plain := plain.with_columns(call)).collect_schema()[name]
             rows = rows.with_columns(call := _checked(call, checker, is_window=True))
             calls.append(call)
@@ -205,7 +197,7 @@ def window_with_checks(node: Window, schema: pl.Schema, version: Version) -> tup
                     outputs.append(floats)
                     result = _unless(_is_far_off(result, pl.col(floats), dtype), result)
             results += [result.cast(dtype)] * (name in node.outputs)
-    keys, order_by = checked(node.keys, schema, version), checked(node.order_by, schema, version)
+    keys, order_by = checked(node.keys, schema), checked(node.order_by, schema)
     return replace(
         node, keys=keys, order_by=order_by, expressions=tuple(calls), outputs=tuple(outputs)
     ), results
@@ -216,7 +208,6 @@ class _Checker:
     """Rewrites trees. A *wide* one is an Int128 that stands for a narrower integer."""
 
     schema: pl.Schema
-    version: Version
     is_filter: bool = False  # Its comparisons of times get no check: see `time_comparisons.py`.
     # The rows whose values are used. Polars computes both branches of a `when` for every row.
     guard: pl.Expr | None = None
@@ -226,12 +217,8 @@ class _Checker:
     def _unguarded(self) -> "_Checker":
         return replace(self, guard=None)
 
-    @property
-    def _is_thorough(self) -> bool:
-        return self.version.checks_all_arithmetic
-
     def _may_wrap(self, node: Tree) -> bool:
-        return bool(_pattern(self.version).search(json.dumps(node)))
+        return bool(_MAY_WRAP.search(json.dumps(node)))
 
     def as_plain_product(self, node: Tree) -> Tree:
         """SQL's products of integers, in the form that `exact` knows."""
@@ -258,7 +245,7 @@ class _Checker:
                 return node
             case {"Cast": cast} if self._type(node).is_numeric() and (wide := self._wide(cast["expr"])):
                 return {"Cast": cast | {"expr": to_tree(self._guarded(from_deep_tree(wide)))}}
-            case _ if self.is_filter and self._is_thorough and compared_times(node, self._type):
+            case _ if self.is_filter and compared_times(node, self._type):
                 return with_operands(node, self._compared)
             case {"BinaryExpr": {"op": op}} if op in _TAKE_WIDE and self._takes_wide(node):
                 return with_operands(node, lambda each: self._wide(each) or self.exact(each))
@@ -293,7 +280,7 @@ class _Checker:
             case {"BinaryExpr": {"op": op}} if op in _WRAPPING and '{"Hash":' not in json.dumps(node):
                 if (made := self._of_other_types(node)) is not None:
                     return made
-            case {"Function": {"function": "CumSumHorizontal"}} if self.version.checks_unwidened_functions:
+            case {"Function": {"function": "CumSumHorizontal"}}:
                 self._refuse_unless_floats(node)
             case {"Function": _} if self.cannot_widen(node):
                 is_row_wise = _is_row_wise(node)
@@ -301,20 +288,19 @@ class _Checker:
                 wraps = _is_far_off(result, self.in_floats(node), self._type(node))
                 return to_tree(_unless(self._guarded(wraps) if is_row_wise else wraps, result))
             case {"Function": {"function": {"ListExpr": {"Diff": _}}}}:
-                if self._is_thorough and (made := self._of_times(node)) is not None:
+                if (made := self._of_times(node)) is not None:
                     return made
                 if (made := self._of_other_types(node)) is not None:
                     return made
-            case {"Function": {"function": {"MeanHorizontal": _}, "input": inputs}} if self._is_thorough:
+            case {"Function": {"function": {"MeanHorizontal": _}, "input": inputs}}:
                 if (
                     all(map(self._is_integer, inputs)) and self._type(node) == pl.Float64
                 ):  # It sums them first.
                     return with_children(node, lambda each: self._wide(each) or _as_wide(self.exact(each)))
-            case {"Function": {"function": {"TemporalExpr": _} | {"StringExpr": _}}} if self._is_thorough:
+            case {"Function": {"function": {"TemporalExpr": _} | {"StringExpr": _}}}:
                 if (made := self._of_times(node)) is not None:
                     return made
-        visit = with_all_children if self._is_thorough else with_children
-        return visit(node, (self if _is_row_wise(node) else self._unguarded).exact)
+        return with_all_children(node, (self if _is_row_wise(node) else self._unguarded).exact)
 
     def refuse_what_may_wrap(self, node: Tree) -> None:
         """For a tree that cannot be rewritten, so that no part of it can get a check."""
@@ -328,7 +314,7 @@ class _Checker:
 
     def _refuse_unless_floats(self, node: Tree) -> None:
         """For arithmetic to which no check can be added."""
-        if self._is_thorough and '{"Hash":' not in json.dumps(node):
+        if '{"Hash":' not in json.dumps(node):
             dtype = self._type(to_tree(pl.struct(from_deep_tree(node))))
             units = [*NANOSECONDS] if '"Multiply"' in json.dumps(node) else ["ns"]  # As for single times.
             if any(leaf.is_integer() or unit_of(leaf) in units for leaf in leaves_of(dtype)):
@@ -369,7 +355,7 @@ class _Checker:
             tree = _with_inner_columns(given, kind, inner.keys())
             if re.search(r'\{"Field":', json.dumps(tree)) and kind == "StructEval":  # Several at once.
                 return given
-            tree = _Checker(schema, self.version).exact(tree)
+            tree = _Checker(schema).exact(tree)
             if _SUMS.search(json.dumps(tree)) and kind == "Eval":
                 tree = to_tree(overflow.checked(from_deep_tree(tree), schema))
             return rewrite(tree, as_element)
@@ -383,7 +369,7 @@ class _Checker:
         def by_field(given: Tree) -> list[Tree]:
             """An evaluation for each field that it makes, since each needs a check for its own type."""
             is_plain = '{"Field":' not in json.dumps(_with_inner_columns(given, kind, inner.keys()))
-            if (is_plain and not has_several(given)) or not (self._is_thorough and self._may_wrap(given)):
+            if (is_plain and not has_several(given)) or not self._may_wrap(given):
                 return [given]
             trees = expanded(rewrite(given, as_selector), schema, (), with_all_children)
             return [rewrite(each, as_element) for each in trees]
@@ -404,9 +390,7 @@ class _Checker:
         if is_plain and not re.search(r'Int128|"Function"|"Agg"|"Eval"|"Cast"|"Series"|"Scalar"', text):
             return None  # Asking Polars for the type would take long at each level of a long sum of floats.
         dtype = self._type(node)
-        may_wrap = dtype in _WIDEST or (
-            (self._is_thorough or not self.is_filter) and may_wrap_as_time(node, dtype)
-        )
+        may_wrap = dtype in _WIDEST or (may_wrap_as_time(node, dtype))
         if may_wrap and not is_constant(node):
             result, floats = self._with_floats(node, unit_of(dtype))
             wraps = _is_far_off(from_deep_tree(result), from_deep_tree(floats), dtype)
@@ -429,8 +413,6 @@ class _Checker:
     def _of_structs(self, node: Tree) -> Tree | None:
         """Polars' own result, once its integer fields equal those of the same run in 128 bits."""
         if tagged(node)[0] != "BinaryExpr" or is_constant(node):
-            return None
-        if '"Ternary"' in json.dumps(node) and not self._is_thorough:
             return None
         # Polars may declare other types than it computes, and the check must not cast to those.
         dtype = computed_type(node, self.schema)
@@ -478,7 +460,7 @@ class _Checker:
 
     def cannot_widen(self, call: Tree) -> bool:
         """Whether it is a function that may wrap round, in a type than which none is wider."""
-        if not (self.version.checks_unwidened_functions and _is_link(call)) or is_constant(call):
+        if not _is_link(call) or is_constant(call):
             return False
         dtype = self._type(call)
         return (dtype in _WIDEST or unit_of(dtype) == "ns") and '{"Hash":' not in json.dumps(call)
@@ -593,7 +575,7 @@ class _Checker:
             case {"Ternary": {"truthy": one, "falsy": other}}:
                 return self._wraps_on_top(one) or self._wraps_on_top(other)
             case {"BinaryExpr": {"op": "FloorDivide", "left": one, "right": other}}:
-                may_negate = self._is_thorough and not _is_other_than_minus_one(other)
+                may_negate = not _is_other_than_minus_one(other)
                 return may_negate or self._wraps_on_top(one) or self._wraps_on_top(other)
         return _is_link(node)
 

@@ -6,16 +6,14 @@ import sys
 import types
 import warnings
 from collections.abc import Iterator
-from contextvars import ContextVar
 from functools import lru_cache
-from typing import Any, Literal
+from typing import Any
 
 from drumline.runtime.code_names import nested_code
 
 # What does not change a result. Decorators have been applied, and are described as values.
 _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
 # An earlier release whose forms are wanted. Those took a function from a cell with imports by its bytecode.
-digesting_as: ContextVar[Literal["0.3", "0.4"] | None] = ContextVar("release", default=None)
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
 
@@ -81,7 +79,7 @@ def _compiled_in_cell(source: str) -> set[types.CodeType]:
 
 def _definition(code: types.CodeType, source: str) -> _Definition | None:
     tree, compiled = parse(source)
-    if code not in compiled and (digesting_as.get() or code not in _compiled_in_cell(source)):
+    if code not in compiled and code not in _compiled_in_cell(source):
         return None  # The file has been edited since.
     found = [
         node

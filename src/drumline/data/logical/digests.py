@@ -25,7 +25,7 @@ import polars as pl
 import xxhash
 
 from drumline.data.logical import set_variables
-from drumline.data.logical.code_forms import Syntax, assignments, code_form, digesting_as
+from drumline.data.logical.code_forms import Syntax, assignments, code_form
 from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
@@ -33,7 +33,7 @@ from drumline.errors import Error
 from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.context import is_submitted, job_release
-from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
+from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
 from drumline.runtime.tasks.verbs import get
@@ -248,8 +248,6 @@ def _counts_by_name(module: str | None) -> bool:
     """A library's code does. Stored fingerprints describe those of its modules that have no file in full."""
     package = (module or "").partition(".")[0]
     path = getattr(sys.modules.get(module or ""), "__file__", None)
-    if digesting_as.get() == "0.3" and path and package != "drumline":  # It knew no other installed folder.
-        return module != "__main__" and path.startswith(PYTHONS_FOLDERS)
     return not is_users(module) and (
         path is not None or package == "drumline" or package in sys.stdlib_module_names
     )

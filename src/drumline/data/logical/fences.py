@@ -6,25 +6,23 @@ alone: it gets its own copy of the plan beneath it, and its users see it through
 """
 
 import copy
-from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.fingerprint import calls_function
-from drumline.data.logical.lowered import Draw, Fence
-from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.lowered import Fence
+from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.properties import shuffles_by_hash
 from drumline.data.logical.subsets import ByPlace, Validated
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 from drumline.data.logical.windows import ignores_order
-from drumline.data.versions import Version
 
 
-def with_fences(plan: Plan, version: Version) -> Plan:
+def with_fences(plan: Plan) -> Plan:
     """`plan` is lowered. Each fenced node is still there once, however many parts of the query use it."""
     fenced, behind = set(_fenced_nodes(plan)), set[Plan]()
     # A function behind a fence gets one too, since each part of the query would otherwise have a copy of it.
-    for node in reversed(list(walk(plan))) if version.calls_functions_once else ():
+    for node in reversed(list(walk(plan))):
         behind.update(node.inputs if node in fenced or node in behind else ())
     fenced.update(filter(calls_function, behind))
     apart: dict[Plan, Plan] = {}
@@ -36,43 +34,10 @@ def with_fences(plan: Plan, version: Version) -> Plan:
 def _fenced_nodes(plan: Plan) -> Iterator[Plan]:
     loose: set[Plan] = set()  # The nodes whose order depends on the rest of the query.
     for node in walk(plan):
-        # A draw goes by partitions too, which depend on whether its input is shared.
-        if isinstance(node, Draw) or (not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose)):
+        if not loose.isdisjoint(node.inputs) and _goes_by_order(node, loose):
             yield node
         elif shuffles_by_hash(node) or not loose.isdisjoint(_giving_order(node)):
             loose.add(node)
-
-
-def share_functions(optimised: Plan) -> None:
-    """For version 5: puts fences around one copy of a function in the place of all that can take its rows.
-
-    Behind a fence, a copy must be planned like that one, as it is if nothing else uses what leads to either.
-    """
-    copies, uses = defaultdict[int | None, list[Plan]](list), consumers(optimised)
-    for node in walk(optimised):
-        if isinstance(node, nodes.MapBatches):
-            copies[node.position].append(node)
-
-    def is_alone(node: Plan) -> bool:
-        return all(uses[each] == count for each, count in _uses_up_to_fences(node).items())
-
-    outside, fences = {optimised, *_uses_up_to_fences(optimised)}, dict[Plan, Plan]()
-    for same in (each for each in copies.values() if len(each) > 1):
-        behind = [node for node in same if node not in outside]
-        alike = list(filter(is_alone, behind)) or behind[:1]
-        if alike and len(sharing := alike + [node for node in same if node in outside]) > 1:
-            fences |= {node: Fence((alike[0],)) for node in sharing}
-    for node in list(walk(optimised)) if fences else ():
-        object.__setattr__(node, "inputs", tuple(fences.get(child, child) for child in node.inputs))
-
-
-def _uses_up_to_fences(top: Plan) -> Counter[Plan]:
-    uses, pending = Counter[Plan](), [top]
-    while pending:
-        for child in () if isinstance(node := pending.pop(), Fence) else node.inputs:
-            pending += [] if uses[child] else [child]
-            uses[child] += 1
-    return uses
 
 
 def _giving_order(node: Plan) -> tuple[Plan, ...]:

@@ -31,7 +31,6 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     nodes.Filter: ("filter", ("predicate",)),
     nodes.Join: ("join", ("left_on", "right_on", "how", "suffix", "nulls_equal", "coalesce")),
     nodes.MapBatches: ("map_batches", ("fn", "declared")),
-    nodes.RandomSplit: ("random_split", ("low", "high", "seed")),
     nodes.Repartition: ("repartition", ("partitions", "by")),
     nodes.Reshape: ("reshape", ("method", "arguments", "options")),
     nodes.Scan: ("scan", ("source",)),

@@ -13,8 +13,6 @@ from drumline.data.operators.steps import Constructor, Operation
 
 Node = TypeVar("Node", bound=Plan)
 
-DRAW = "__drumline_draw"
-
 
 class Read(Plan):
     """A scan, with the filter and the choice of columns that were pushed into it."""
@@ -41,20 +39,6 @@ class Project(ByRow):
         present = frames[0].collect_schema().names()
         positions = {name: at for at, name in enumerate(present)}
         return frames[0].select(pl.nth([positions[name] for name in self.names if name in positions] or 0))
-
-
-class Draw(Plan):
-    """Adds the random number that all sides of a `random_split` filter by."""
-
-    seed: int
-    origin: Plan  # The input as the user built it, which is the same object in every query.
-    may_go_by_values: bool = False  # A function comes before it, and may order a frame's rows in any way.
-    has_unordered_store: bool = False  # Its materialized rows would have another order in another program.
-
-    operator = "random_split"
-
-    def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        return frames[0].with_columns(pl.lit(0.0).alias(DRAW))
 
 
 class Fence(Plan):

@@ -13,7 +13,7 @@ from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.subsets import CheckedKeySplit, KeySplit, Sample
 from drumline.errors import PlanError
 
-Drawn = nodes.RandomSplit | KeySplit | Sample
+Drawn = KeySplit | Sample
 
 NOTE = "drumline.splits.1"  # JSON: the seed, keys and bounds of each split that chose a file's rows.
 _SEED_STEP = 0xD1B54A32D192ED03  # Far from any seed that a program would choose.
@@ -26,7 +26,7 @@ def with_own_draws(given: Plan, node: Plan) -> Plan:
     depth, is_rejoined = _nesting(given)
     seed = node.seed + depth * _SEED_STEP
     if isinstance(node, KeySplit) and not is_rejoined:
-        return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed, stated=node.stated)
+        return CheckedKeySplit(node.inputs, node.by, node.low, node.high, seed)
     return replace(node, seed=seed) if depth else node
 
 

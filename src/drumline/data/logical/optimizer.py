@@ -15,22 +15,21 @@ import polars as pl
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.arithmetic import with_checks
 from drumline.data.logical.determinism import made_deterministic, with_ordered_uniques
-from drumline.data.logical.expressions import column_names, conjuncts
-from drumline.data.logical.fences import share_functions, with_fences
+from drumline.data.logical.expressions import column_names
+from drumline.data.logical.fences import with_fences
 from drumline.data.logical.fills import FillNumbers
-from drumline.data.logical.fingerprint import calls_function, calls_functions
-from drumline.data.logical.lowered import DRAW, Draw, Materialized, Project, Read
+from drumline.data.logical.fingerprint import calls_function
+from drumline.data.logical.lowered import Project, Read
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.predicates import all_of, cannot_fail, implied
 from drumline.data.logical.properties import expressions_by_output, leaves_alone, order_depends_on_sizes
 from drumline.data.logical.recode import Recode
-from drumline.data.logical.subsets import ByPlace, KeySplit, Split
+from drumline.data.logical.subsets import KeySplit, Split
 from drumline.data.logical.time_comparisons import mend_times
 from drumline.data.logical.window_calls import with_calls_first
 from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals, Window
-from drumline.data.versions import CURRENT, Version
 
 # Column names that may be needed, and need not all exist. None is all columns, in their order.
 Wanted = frozenset[str] | None
@@ -38,19 +37,12 @@ MAX_PUSH_DEPTH = 64
 MAX_SCANS = 4  # A columnar source with more uses in a query is read once and stored.
 
 
-def optimize(
-    plan: Plan, wanted: Wanted = None, version: Version = CURRENT, fills_as_polars: bool = True
-) -> Plan:
-    """A rewrite that alters blocks must depend on the `version` of the query's record."""
-    plan, splits_filters = _lower(plan, version, fills_as_polars), not version.is_old
-    plan = with_wide_windows(plan) if version.checks_overflow else plan
-    plan = rebuild(plan, partial(_with_checked_arithmetic, version)) if version.checks_arithmetic else plan
-    plan = with_fences(plan, version) if version.has_one_value else plan
-    plan = _prune(_push_filters(_scan_apart(plan) if splits_filters else plan, version), wanted)
-    for node in walk(plan) if version.checks_arithmetic else ():
+def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
+    """A rewrite that alters blocks needs a new version of the query's record."""
+    plan = rebuild(with_wide_windows(_lower(plan)), _with_checked_arithmetic)
+    plan = _prune(_push_filters(_scan_apart(with_fences(plan))), wanted)
+    for node in walk(plan):
         mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
-    if version.has_one_value and not version.calls_functions_once:
-        share_functions(plan)
     return plan
 
 
@@ -98,58 +90,29 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan, version: Version, fills_as_polars: bool) -> Plan:
-    apart: dict[Plan, Plan] = {}
-    draws: dict[tuple[Plan, int], Plan] = {}
-
-    def set_apart(node: Plan) -> Plan:
-        """Before there were fences: one copy, for all nodes that go by its rows' places."""
-        if version.has_one_value:
-            return node
-        if node not in apart:
-            apart[node] = rebuild(node, lambda old, new: replace(new) if new is old else new)
-        return apart[node]
-
+def _lower(plan: Plan) -> Plan:
     def lower(old: Plan, node: Plan) -> Plan:
         match node:
             case nodes.Scan():
                 return Read((), node.source)
-            case nodes.RandomSplit(inputs=(child,)):
-                if (child, node.seed) not in draws:
-                    is_unordered = any(each.result.order.is_unfixed for each in stored_before(old))
-                    stored = version.draws_by_values and is_unordered
-                    by_values = stored or (
-                        version.draws_by_values
-                        and any(isinstance(each, nodes.MapBatches) for each in walk(child))
-                    )
-                    origin = node.inputs_seen.origin or old.inputs[0]
-                    draws[child, node.seed] = Draw((set_apart(child),), node.seed, origin, by_values, stored)
-                side = nodes.Filter(
-                    (draws[child, node.seed],), pl.col(DRAW).is_between(node.low, node.high, "left")
-                )
-                return _as_select(nodes.Reshape((side,), "drop", (DRAW,), {}))
-            case KeySplit():
-                return replace(node, version=version)
-            case nodes.WithRowIndex() | ByPlace() if order_depends_on_sizes(node):
-                return node.with_inputs(set_apart(node.inputs[0]))
-            case nodes.MapBatches(inputs=(rows,), follows_sort=True) if version.keeps_sorts_for_functions:
+            case nodes.MapBatches(inputs=(rows,), follows_sort=True):
                 # Only one block keeps all keys whole, and the order too.
                 is_repeat = isinstance(rows, nodes.Repartition) and rows.is_repeat
                 return node.with_inputs(nodes.Repartition(rows.inputs if is_repeat else (rows,), 1, ()))
-            case nodes.MapBatches(regroups=(partitions, by)) if version.feeds_functions_whole:
+            case nodes.MapBatches(regroups=(partitions, by)):
                 return node.with_inputs(nodes.Repartition(node.inputs, partitions, by))
-            case Totals() | GroupWindow() if version.has_one_value:
+            case Totals() | GroupWindow():
                 node = replace(node, expressions=tuple(map(with_ordered_uniques, node.expressions)))
-        if isinstance(node, Window) and version.calls_functions_once and calls_function(node):
+        if isinstance(node, Window) and calls_function(node):
             node = with_calls_first(node) or node
         return _as_select(node) if isinstance(node, nodes.Reshape) else node
 
     def lower_and_number(old: Plan, node: Plan) -> Plan:
-        if isinstance(old, KeySplit) and version.has_one_value:
+        if isinstance(old, KeySplit):
             refuse_if_renamed(old)
         if isinstance(node, FillNumbers):
-            node = nodes.WithColumns(node.inputs, node.expressions) if fills_as_polars else node.as_before()
-        node = with_own_draws(old, node) if version.nests_splits else node
+            node = nodes.WithColumns(node.inputs, node.expressions)
+        node = with_own_draws(old, node)
         node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
         object.__setattr__(node, "position", next(positions))
         return node
@@ -158,16 +121,10 @@ def _lower(plan: Plan, version: Version, fills_as_polars: bool) -> Plan:
     return rebuild(plan, lower_and_number)
 
 
-def stored_before(split: Plan) -> list[Materialized]:
-    """The materialized rows whose order counts. None do if Python code follows, whose values may vary."""
-    stored = [node for node in walk(split) if isinstance(node, Materialized)]
-    return [] if stored and calls_functions(split) else stored
-
-
-def _with_checked_arithmetic(version: Version, old: Plan, node: Plan) -> Plan:
+def _with_checked_arithmetic(old: Plan, node: Plan) -> Plan:
     """Before filters move, since a check can fail. The planner adds those that need to learn types."""
     if isinstance(node, nodes.Computation) and (schema := node.inputs[0].schema) is not None:
-        return with_checks(node, schema, version)
+        return with_checks(node, schema)
     return node
 
 
@@ -199,8 +156,8 @@ def _scan_apart(plan: Plan) -> Plan:
 # Filters.
 
 
-def _push_filters(plan: Plan, version: Version) -> Plan:
-    uses, splits_filters = consumers(plan), not version.is_old
+def _push_filters(plan: Plan) -> Plan:
+    uses = consumers(plan)
     shared: set[Plan] = set()
 
     def push(predicate: pl.Expr, node: Plan, depth: int = 0) -> Plan:
@@ -211,10 +168,10 @@ def _push_filters(plan: Plan, version: Version) -> Plan:
             return replace(
                 node, predicate=predicate if node.predicate is None else node.predicate & predicate
             )
-        if version.filters_float_keys_late and _merges_floats(node, names):
+        if _merges_floats(node, names):
             return nodes.Filter((node,), predicate)
         if not (sides := _sides_that_decide(node, names)):
-            if splits_filters and isinstance(node, nodes.Join):
+            if isinstance(node, nodes.Join):
                 for weaker in _implied_for_sides(predicate, node):
                     node = push(weaker, node, depth + 1)
             return nodes.Filter((node,), predicate)
@@ -231,17 +188,13 @@ def _push_filters(plan: Plan, version: Version) -> Plan:
             is_free = child not in shared and column_names([predicate])
             if isinstance(child, Read) and child.predicate is None and is_free:
                 node = replace(child, predicate=predicate)
-            elif splits_filters:
+            else:
                 parts = all_of(predicate, child.schema)
-                is_safe = [cannot_fail(part, child.schema, version) for part in parts]
+                is_safe = [cannot_fail(part, child.schema) for part in parts]
                 for part in itertools.compress(parts, is_safe):
                     child = push(part, child)
                 # Parts that can fail stay here, so they never see a row that an earlier step removes.
                 node = child if all(is_safe) else node.with_inputs(child)
-            elif cannot_fail(predicate, child.schema, version):
-                for part in conjuncts(predicate):
-                    child = push(part, child)
-                node = child
         if uses[old] > 1:
             shared.add(node)
         return node

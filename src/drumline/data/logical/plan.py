@@ -323,38 +323,6 @@ class Concat(Plan):
         return pl.concat(frames)
 
 
-class SplitInputs:
-    """The files that a split's first side to be used was made from. A late one would move the rows."""
-
-    version: int | None = None  # Of the release whose sides it has, once the program or a run has named one.
-    _stated: int | None = None
-
-    def __init__(self, origin: Plan, version: int | None) -> None:
-        self.pins: list[bytes] | None = None  # Of the sources that no other split lies above.
-        self.origin: Plan | None = origin  # Its input, as one object for all queries.
-        self.version = self._stated = version
-
-    def __getstate__(self) -> dict[str, Any]:
-        """As in 0.5.0 unless a version is named, so that a function that uses a side keeps its digest."""
-        stated = dict.fromkeys(["version", "_stated"], self._stated) if self._stated else {}
-        return {"pins": self.pins, "origin": None, "ways": set(), **stated}
-
-
-class RandomSplit(Plan):
-    """One side of a `random_split` without keys: the rows whose draw is from `low` to below `high`.
-
-    A row's draw depends only on the seed and its place in the input, so all sides agree on it,
-    whatever is selected or filtered after them.
-    """
-
-    low: float
-    high: float
-    seed: int
-    inputs_seen: "SplitInputs"  # One object for all sides.
-
-    operator = "random_split"
-
-
 def walk(plan: Plan) -> Iterator[Plan]:
     """Each node once, inputs before the nodes that use them."""
     seen = {plan}

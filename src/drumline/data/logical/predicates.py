@@ -8,27 +8,25 @@ import polars as pl
 
 from drumline.data.logical.expressions import column_names, narrowed
 from drumline.data.logical.trees import Tree, function_name, tagged, to_tree
-from drumline.data.versions import Version
 
 _ARITHMETIC = "Plus", "Minus", "Multiply", "TrueDivide", "FloorDivide", "RustDivide", "Modulus"
 _SAFE_FUNCTIONS = ("StringExpr.StartsWith", "StringExpr.EndsWith")
 _SAFE_PARTS_OF_DATES = [{"TemporalExpr": part} for part in ("Year", "Quarter", "Month", "Day", "WeekDay")]
 
 
-def cannot_fail(predicate: pl.Expr, schema: pl.Schema | None, version: Version) -> bool:
+def cannot_fail(predicate: pl.Expr, schema: pl.Schema | None) -> bool:
     """Only such a filter may see rows that an earlier step would have removed."""
-    knows_functions = not version.is_old
 
     def is_safe(node: Tree) -> bool:
         kind, body = tagged(node)
         if kind == "BinaryExpr":
-            may_fail = version.checks_arithmetic and body["op"] in _ARITHMETIC and not has_plain_types
+            may_fail = body["op"] in _ARITHMETIC and not has_plain_types
             return not may_fail and is_safe(body["left"]) and is_safe(body["right"])
-        if kind == "Cast" and version.checks_arithmetic and has_plain_types:
+        if kind == "Cast" and has_plain_types:
             is_widening = (body["dtype"], body["options"]) == ({"Literal": "Int128"}, "NonStrict")
             return is_widening and is_safe(body["expr"])
         if kind == "Function":
-            is_known = "Boolean" in body["function"] or (knows_functions and _is_safe_call(body))
+            is_known = "Boolean" in body["function"] or _is_safe_call(body)
             return is_known and all(map(is_safe, body["input"]))
         return kind in ("Column", "Literal")
 

@@ -10,8 +10,8 @@ import polars as pl
 
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import column_names
-from drumline.data.logical.lowered import Draw, Fence, Materialized, Project, Read
-from drumline.data.logical.plan import Plan, consumers, walk
+from drumline.data.logical.lowered import Fence, Materialized, Project, Read
+from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.window_nodes import AcrossRows
 
 
@@ -30,23 +30,19 @@ class _Later(Flag):
     NOTHING = 0
     FUNCTION = auto()
     INDEX = auto()
-    DRAW = auto()
 
 
 def properties(plan: Plan, is_kept: bool = False) -> dict[Plan, Properties]:
     """For each node of an optimised plan. A result that `is_kept` may reach a function in a later query."""
-    order, uses = list(walk(plan)), consumers(plan)
+    order = list(walk(plan))
     later = defaultdict(lambda: _Later.NOTHING, {plan: _Later.FUNCTION} if is_kept else {})
     for node in reversed(order):
-        # Stored frames become partitions, and all sides of a split must draw by the same ones.
-        if _Later.DRAW in later[node] and (uses[node] > 1 or isinstance(node, nodes.WithRowIndex)):
-            later[node] |= _Later.FUNCTION
         for child in node.inputs:
             later[child] |= _seen_through(node, later[node])
     found: dict[Plan, Properties] = {}
     for node in order:
         found[node] = _after(node, [found[child] for child in node.inputs])
-    # Cutting by keys moves rows, so a row's index or draw would otherwise depend on what follows it.
+    # Cutting by keys moves rows, so a row's index would otherwise depend on what follows it.
     return {
         node: each
         if _Later.FUNCTION in later[node] or (each.whole_keys and later[node])
@@ -61,9 +57,6 @@ def _seen_through(node: Plan, later: _Later) -> _Later:
             return _Later.FUNCTION
         case nodes.WithRowIndex():
             return later | _Later.INDEX
-        case Draw():
-            # Draws by values go by frames, which must then be the same whatever follows.
-            return later | _Later.DRAW | (_Later.FUNCTION if node.may_go_by_values else _Later.NOTHING)
     return later if isinstance(node, nodes.ByRow | nodes.Concat | Fence) else _Later.NOTHING
 
 

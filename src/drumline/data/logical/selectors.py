@@ -12,18 +12,14 @@ from drumline.data.logical.determinism import RefusedError
 from drumline.data.logical.expressions import with_operands
 from drumline.data.logical.plan import without_rows
 from drumline.data.logical.trees import (
-    NOT_FINITE,
     Tree,
     deep_recursion,
     from_deep_tree,
-    from_tree,
-    is_deep,
     readable_tree,
     rewrite,
     tagged,
     to_tree,
 )
-from drumline.data.versions import CURRENT, Version
 
 _SEVERAL = re.compile(r'\{"(?:Selector|SelectFields)":')
 _PREFIX = "__drumline_output_"
@@ -91,16 +87,11 @@ def by_output(
     return [rewrite(each, with_kept_name) for each in trees]
 
 
-def columns_of(
-    expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = (), version: Version = CURRENT
-) -> list[pl.Expr]:
+def columns_of(expression: pl.Expr, schema: pl.Schema, keys: Sequence[str] = ()) -> list[pl.Expr]:
     """An expression for each column that it makes, where that can be worked out, and otherwise itself."""
-    if _SEVERAL.search(text := expression.meta.serialize(format="json")):
+    if _SEVERAL.search(expression.meta.serialize(format="json")):
         with suppress(RefusedError, RecursionError, pl.exceptions.PolarsError, ValueError), deep_recursion():
-            if version.checks_all_arithmetic:
-                return list(map(from_deep_tree, by_output(expression, schema, keys, with_all_children)))
-            if not NOT_FINITE.search(text) and not is_deep(json.loads(text)):
-                return list(map(from_tree, by_output(expression, schema, keys)))
+            return list(map(from_deep_tree, by_output(expression, schema, keys, with_all_children)))
     return [expression]
 
 

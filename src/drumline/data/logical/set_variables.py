@@ -1,16 +1,14 @@
 """The modules' variables that count towards a function's digest."""
 
 from collections.abc import Iterator
-from itertools import chain
 from types import FunctionType
 from typing import Any
 
 from drumline.errors import PicklingError
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.context import job_release
 from drumline.runtime.ownership import is_installed_name, is_users
 from drumline.runtime.serialization import dumps
-from drumline.runtime.variables.api import Variable, value_at_import
+from drumline.runtime.variables.api import Variable
 
 
 def named_by(function: FunctionType, variables: list[Variable], changed: list[Variable]) -> dict[str, Any]:
@@ -20,13 +18,6 @@ def named_by(function: FunctionType, variables: list[Variable], changed: list[Va
     code, own = function.__code__, function.__globals__.get("__name__")
     names = set(names_used(code, READS_GLOBAL))
     attributes = set(names_used(code, (*READS_ATTRIBUTE, "IMPORT_FROM")))
-    if job_release() == 5:
-        parts = (
-            _changed_parts(".".join((each.module, *each.path)), value_at_import(each), each.value)
-            for each in changed
-            if each.path[0] in attributes or (each.module == own and each.path[0] in names)
-        )
-        return dict(sorted(chain.from_iterable(parts)))
     found = [
         each
         for each in variables

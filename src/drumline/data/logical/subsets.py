@@ -1,6 +1,5 @@
 """Plan nodes that pass on some of their input's rows unchanged, or check them on the way."""
 
-from dataclasses import field
 from typing import Any, Literal
 
 import polars as pl
@@ -11,7 +10,6 @@ from drumline.data.logical.properties import order_depends_on_sizes
 from drumline.data.logical.window_nodes import AcrossRows, Names
 from drumline.data.operators import key_draws
 from drumline.data.operators.sampling import are_from_one_side, draws_by_key
-from drumline.data.versions import Version
 from drumline.errors import PlanError
 
 Validation = Literal["m:m", "m:1", "1:m", "1:1"]
@@ -86,15 +84,8 @@ class KeySplit(ByRow):
     low: float
     high: float
     seed: int
-    version: Version = field(default=Version.V0_5, kw_only=True)  # In an optimised plan, its query's.
-    by_value: bool = field(default=True, kw_only=True)  # Earlier runs drew by a key's stored form.
-    stated: int | None = field(default=None, kw_only=True)  # The version that its program had named.
 
     operator = "random_split"
-
-    def __getstate__(self) -> dict[str, Any]:
-        """As in 0.5.0 unless a version is named, so that a function that refers to it keeps its digest."""
-        return {name: value for name, value in vars(self).items() if name != "stated" or value}
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
         keys = pl.struct(pl.selectors.by_name(self.by))
@@ -102,9 +93,7 @@ class KeySplit(ByRow):
         return frames[0].filter(draws.is_between(self.low, self.high, "left"))
 
     def _draws(self, keys: pl.Series) -> pl.Series:
-        return draws_by_key(
-            keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed, self.version, self.by_value
-        )
+        return draws_by_key(keys.struct.unnest().select(pl.selectors.by_name(self.by)), self.seed)
 
 
 class CheckedKeySplit(KeySplit):

@@ -14,7 +14,7 @@ from msgspec import Struct
 from drumline.data.io.files import FileSource
 from drumline.data.io.listing import cut_portions
 from drumline.data.io.read_ahead import ReadAhead
-from drumline.data.io.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
+from drumline.data.io.source import KeyRange, ScanOptions, Source, Split
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
@@ -68,12 +68,7 @@ class ReadSplit:
     def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
-        options = ScanOptions(True, True, key_test, ranges, context.version.parses_plain_lines)
-        options = PLAIN_SCAN if context.version.is_old else options
-        return options._replace(
-            takes_nan_for_null=not context.version.doubts_json_nans,
-            takes_empty_key_for_null=not context.version.reads_empty_keys,
-        )
+        return ScanOptions(True, True, key_test, ranges, parses_plain_lines=True)
 
 
 def is_text(source: Source) -> bool:
@@ -95,7 +90,7 @@ class WriteBlocks:
     def __call__(self, context: Context, frames: Frames) -> None:
         if not self.keep_frames:
             # A block's worth, since merging frames that are large already would only copy them.
-            frames = rebatched(frames, sizes.FRAME_BYTES if context.version.is_old else sizes.BLOCK_BYTES)
+            frames = rebatched(frames, sizes.BLOCK_BYTES)
         for blocks in batched(frames, sizes.BLOCK_BYTES):
             coder = codec.codec_for(blocks[0])
             blocks = [coder.portable(block) for block in blocks]

@@ -8,7 +8,6 @@ import polars as pl
 
 from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
-from drumline.data.versions import Version
 from drumline.protocol.store_messages import Keep, UnreadableError, by_source
 from drumline.storage.object_client import Buffer, Store
 
@@ -19,10 +18,7 @@ Frames = Iterator[pl.DataFrame]
 class Context:
     """One attempt at a task: its access to the store, and the `parts` that make up its output."""
 
-    def __init__(
-        self, store: Store, task: Task, cache: dict[str, Any], version: Version, compresses: bool
-    ) -> None:
-        self.version = version
+    def __init__(self, store: Store, task: Task, cache: dict[str, Any], compresses: bool) -> None:
         self.store = store
         self.task = task
         self.compresses = compresses  # Shuffle parcels. Parts stay the same, so attempts may differ in this.
@@ -86,4 +82,3 @@ class StageProgram:
     name: str
     branches: Sequence[tuple[Reader, Sequence[Step]]]
     sink: Sink
-    version: Version

@@ -22,7 +22,6 @@ from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.parcels import Locations, MapOutput, Parcels
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
-from drumline.data.versions import Version
 from drumline.errors import OutOfSpaceError
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
@@ -43,13 +42,13 @@ def _scatter(
 ) -> tuple[Part, Mapping[int, Buffer | list[Buffer]]]:
     """Each form of the rows is dropped once the next is made, so the caller should not keep the frame."""
     frame, targets = route(context, frame, count)
-    is_stacked = frame.width >= STACKED_COLUMNS and not context.version.is_old
+    is_stacked = frame.width >= STACKED_COLUMNS
     lowest = int(targets.min())
-    if is_stacked and context.version.spares_lone_keys:  # One parcel has one header anyway.
+    if is_stacked:  # One parcel has one header anyway.
         is_stacked = lowest < int(targets.max())
     coder = codec.codec_for(frame, is_stacked)
     frame = coder.portable(frame)
-    if coder.flat and not context.version.is_old and not any(column.has_nulls() for column in frame):
+    if coder.flat and not any(column.has_nulls() for column in frame):
         data, parcel_bytes = coder.flat.write(
             frame, np.subtract(targets, lowest, dtype=np.intp, casting="unsafe")
         )
@@ -111,14 +110,11 @@ class ByHash:
             keys = frame if self.keys is None else frame[list({*self.keys} | {SALT} & {*frame.columns})]
             runs = range(0, max(frame.height, 1), HASHED_ROWS)
             return frame, np.concatenate(
-                [
-                    self._buckets(keys.slice(at, HASHED_ROWS), count, context.version).astype(np.uint32)
-                    for at in runs
-                ]
+                [self._buckets(keys.slice(at, HASHED_ROWS), count).astype(np.uint32) for at in runs]
             )
 
-    def _buckets(self, frame: pl.DataFrame, count: int, version: Version) -> NDArray[np.uint64]:
-        hashes = hash_keys(frame, self.keys, version)
+    def _buckets(self, frame: pl.DataFrame, count: int) -> NDArray[np.uint64]:
+        hashes = hash_keys(frame, self.keys)
         if SALT in frame and (salt := frame[SALT].to_numpy()).any():
             hashes = np.where(salt, salt.astype(np.uint64) << np.uint64(48), hashes)
         if self.partitions is None:
@@ -274,15 +270,12 @@ def subdivide(
         return
     count = min(sizes.ceil_div(sum(side.size for side in sides), sizes.BLOCK_BYTES), sizes.MAX_FAN_OUT)
     largest = max(range(len(sides)), key=lambda at: sides[at].size)
-    version = sides[0].context.version
     # No hash spreads a hot key, so the commonest one gets the last bucket to itself.
-    hashes, repeats = np.unique(
-        hash_keys(next(sides[largest].frames()), keys[largest], version), return_counts=True
-    )
+    hashes, repeats = np.unique(hash_keys(next(sides[largest].frames()), keys[largest]), return_counts=True)
     hot = hashes[repeats.argmax()] if len(hashes) else np.uint64(0)
 
     def route(frame: pl.DataFrame, keys: Keys) -> NDArray[Any]:
-        hashes = hash_keys(frame, keys, version)
+        hashes = hash_keys(frame, keys)
         return np.where(hashes == hot, count, spread(scramble(hashes, depth + 1), count))
 
     with ExitStack() as cleanup:
@@ -346,7 +339,7 @@ class ReadKeys:
             if self.partitions is None or frame.is_empty():
                 yield frame
                 continue
-            targets = spread(hash_keys(frame, keys, context.version), self.partitions)
+            targets = spread(hash_keys(frame, keys), self.partitions)
             frame, start = frame[np.argsort(targets, kind="stable")], 0
             for rows in np.unique(targets, return_counts=True)[1].tolist():
                 yield frame.slice(start, rows)

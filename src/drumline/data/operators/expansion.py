@@ -16,7 +16,6 @@ from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.keys import hash_keys, scramble
 from drumline.data.operators.steps import Fused, Operation, collect
 from drumline.data.planner import sizes
-from drumline.data.versions import Version
 
 WHOLE_BYTES = 2 * sizes.FRAME_BYTES  # A result that is expected to be no larger is made at once.
 SAMPLE_ROWS = 64
@@ -31,20 +30,20 @@ class Expand:
     whole_keys: tuple[str, ...]  # Rows that are equal in these stay in one part.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        parts = flat_map(lambda frame: handed_over(self._parts(frame, context.version)), frames)
+        parts = flat_map(lambda frame: handed_over(self._parts(frame)), frames)
         results = Fused((self.operation,))(context, parts)
-        return transform(_with_true_size, results) if context.version.weighs_repeated_texts else results
+        return transform(_with_true_size, results)
 
-    def _parts(self, frame: pl.DataFrame, version: Version) -> list[pl.DataFrame]:
+    def _parts(self, frame: pl.DataFrame) -> list[pl.DataFrame]:
         with contextlib.suppress(pl.exceptions.PolarsError):  # The operation itself will raise it.
             expected = self.expected_bytes(self.operation, frame) if frame.height > 1 else np.zeros(0)
             if expected.sum() > WHOLE_BYTES:
-                return self._cut(frame, expected, version)
+                return self._cut(frame, expected)
         return [frame]
 
-    def _cut(self, frame: pl.DataFrame, expected: NDArray[Any], version: Version) -> list[pl.DataFrame]:
+    def _cut(self, frame: pl.DataFrame, expected: NDArray[Any]) -> list[pl.DataFrame]:
         if self.whole_keys:
-            hashes = hash_keys(frame, self.whole_keys, version)
+            hashes = hash_keys(frame, self.whole_keys)
             order = np.argsort(hashes, kind="stable")
             frame, hashes = frame[order], hashes[order]
             totals = np.cumsum(expected[order])[np.searchsorted(hashes, hashes, "right") - 1]

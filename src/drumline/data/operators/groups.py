@@ -16,7 +16,6 @@ from drumline.data.operators.keys import hash_keys
 from drumline.data.operators.steps import Fused, aggregate, collect
 from drumline.data.operators.sums import Sums
 from drumline.data.planner import sizes
-from drumline.data.versions import Version
 
 SAMPLED_RUNS, RUN_ROWS = 32, 64  # Runs, because equal keys are often neighbours.
 HELD_GROUP_BYTES = 24 * sizes.MIB  # With a frame and its copies, that fills an executor.
@@ -41,7 +40,6 @@ class Combine:
     keys: Keys
     shrink: Fused | Grouping
     otherwise: Fused
-    version: Version
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
         return flat_map(self.results, frames)
@@ -55,7 +53,7 @@ class Combine:
             return False
         starts = np.arange(SAMPLED_RUNS) * (frame.height // SAMPLED_RUNS)
         sample = frame[list(self.keys or frame.columns)][(starts[:, None] + np.arange(RUN_ROWS)).ravel()]
-        repeats = sampled - pl.Series(hash_keys(sample, self.keys, self.version)).n_unique()
+        repeats = sampled - pl.Series(hash_keys(sample, self.keys)).n_unique()
         # Each repeat among the sample's pairs of rows stands for this many in the frame's.
         return repeats * (frame.height / sampled) ** 2 < frame.height / 8
 
@@ -173,7 +171,7 @@ class ReadAggregates:
     def __call__(self, context: Context, wanted: BucketRange) -> Frames:
         keys = self.shuffled.keys or ()
         whole = self.shuffled.share(context, wanted)
-        is_large = not whole.fits and context.version.spares_lone_keys
+        is_large = not whole.fits
         if is_large and (lone := HotKey.aggregate_if_alone(whole, keys, self.expressions)) is not None:
             yield lone
             return

@@ -95,13 +95,13 @@ class HotKey:
     def aggregate(self, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
         """The keys and their aggregates. Nothing stays in the store afterwards."""
         share, keys, found = self.share, self.keys, self.found
-        may_select, is_alone = share.context.version.cuts_large_frames, found.height == 1
+        is_alone = found.height == 1
         expressions = [one for each in expressions for one in aggregates.by_output(each, keys, share.schema)]
 
         def split(expression: pl.Expr) -> aggregates.Halves | None:
-            return aggregates.split(keys, [expression], share.schema, is_alone, may_select)
+            return aggregates.split(keys, [expression], share.schema, is_alone, may_select=True)
 
-        if is_alone and not share.context.version.is_old:
+        if is_alone:
             expressions, ranks = without_ranks(expressions, share.schema)
             if ranks:
                 return self._with_ranks(expressions, ranks)
@@ -168,7 +168,7 @@ class HotKey:
             if halves
         }
         expressions = [each.alias(name) for own in named.values() for name, each in own.items()]
-        if not expressions and self.share.context.version.spares_lone_keys:
+        if not expressions:
             return lambda at: self.found
         frames = (self._of(frame, expressions) for frame in self.share.frames())
         wanted = [(*self.keys, *own) for own in named.values()]

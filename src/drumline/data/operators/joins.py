@@ -79,7 +79,7 @@ class HeldSide:
     """
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
-        self._spec, self._side, self._frame, self._version = spec, side, frame, context.version
+        self._spec, self._side, self._frame = spec, side, frame
         self._row_bytes = codec.size_of(frame) / max(frame.height, 1)
 
     def join(self, passing: pl.DataFrame) -> Frames:
@@ -87,7 +87,7 @@ class HeldSide:
             yield self._spec.run(1 - self._side, chunk, self._candidates(chunk))
 
     def _hashes_of(self, side: int, frame: pl.DataFrame) -> Hashes:
-        return hash_keys(frame, self._spec.keys[side], self._version)
+        return hash_keys(frame, self._spec.keys[side])
 
     @cached_property
     def _hashes(self) -> Hashes:
@@ -152,14 +152,10 @@ class IndexedSide:
     """
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
-        indexes_all = not context.version.is_old
-        if not spec.makes_pairs and not indexes_all:
-            frame = frame.unique(spec.keys[side], maintain_order=True)
-        self._spec, self._side, self._frame, self._indexes_all = spec, side, frame.rechunk(), indexes_all
-        self.held, self._version = HeldSide(context, spec, side, self._frame), context.version
+        self._spec, self._side, self._frame = spec, side, frame.rechunk()
+        self.held = HeldSide(context, spec, side, self._frame)
         self._held_schema = *frame.columns, *frame.dtypes
-        index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal, context.version)
-        self._index = index if index and (indexes_all or not index.repeats_keys) else None
+        self._index = KeyIndex.of(self._keys(side, self._frame), spec.nulls_equal)
         # The result's columns, by both sides' schemas. A reducer meets the same ones in every partition.
         self._empty: dict[object, pl.DataFrame] = context.cache.setdefault(f"columns {id(spec)} {side}", {})
 
@@ -192,7 +188,7 @@ class IndexedSide:
         if self._index is None:
             return None, None
         names = self._spec.keys[1 - self._side]
-        test = self._index.filter.as_test(names, self._version)
+        test = self._index.filter.as_test(names)
         if schema[names[0]] != self._frame.schema[self._spec.keys[self._side][0]] or not self._index.ends:
             return None, test
         return KeyRange(names[0], *self._index.ends), test
@@ -206,7 +202,7 @@ class IndexedSide:
         if len(rows) == passing.height:
             return passing, held[pl.Series(firsts)]
         matched = as_mask(passing.height, rows)
-        if self._spec.how == "inner" and self._indexes_all:
+        if self._spec.how == "inner":
             return passing.filter(matched), held[pl.Series(firsts)]
         partners = self._gather(_scattered(passing.height, rows, firsts), matched)
         # Filtering last gives nested columns the sizes at which older records cut their blocks.
@@ -308,8 +304,7 @@ class ShuffleJoin:
         shares = [side.share(context, wanted) for side, wanted in zip(self.sides, ranges, strict=True)]
         for pair in subdivide(shares, self.spec.keys, either_fits):
             if (side := self._side_to_hold(pair)) is not None:
-                hold = HeldSide if context.version.is_old else IndexedSide
-                held = hold(context, self.spec, side, pair[side].whole())
+                held = IndexedSide(context, self.spec, side, pair[side].whole())
                 yield from flat_map(held.join, pair[1 - side].frames())
                 del held
             elif (joined := self._join_at_once(pair)) is not None:

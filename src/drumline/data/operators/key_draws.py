@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 
 from drumline.data.operators.codec import DataType
 from drumline.data.operators.keys import Hashes, decimal_texts, hash_column, low_words, scramble
-from drumline.data.versions import CURRENT, Version
 from drumline.errors import PlanError
 
 WHOLE, FLOAT, DECIMAL, BYTES, DATE, INSTANT, DURATION, TIME = range(1, 9)  # The kinds of values.
@@ -24,7 +23,7 @@ def draws(keys: pl.DataFrame, name: str) -> NDArray[np.float64]:
     """A number in [0, 1) for each row."""
     state = np.full(keys.height, xxhash.xxh3_64_intdigest(name.encode(errors="surrogatepass")), np.uint64)
     for key in keys:
-        state = scramble(state + hash_column(key, CURRENT, _hash_values))
+        state = scramble(state + hash_column(key, _hash_values))
     return (scramble(state) >> np.uint64(11)) * 2.0**-53
 
 
@@ -40,7 +39,7 @@ def check_key_type(dtype: DataType) -> None:
         raise PlanError(f"split: a key cannot be of the type {dtype}. Leave that column out of by=.")
 
 
-def _hash_values(column: pl.Series, _: Version) -> Hashes:
+def _hash_values(column: pl.Series) -> Hashes:
     """For a column without parts. What it gives for a null does not count."""
     check_key_type(dtype := column.dtype)
     if dtype.is_integer() or dtype == pl.Boolean:

@@ -27,7 +27,7 @@ def make_key_filter(keys: tuple[str, ...], rows: int, context: Context, frames: 
     """One frame, with the words of a filter that these keys pass."""
     made = KeyFilter.for_keys(rows)
     for frame in frames:
-        made.add(key_codes([frame[name] for name in keys], context.version))
+        made.add(key_codes([frame[name] for name in keys]))
     yield pl.DataFrame({"words": made.bitmap})
 
 
@@ -39,7 +39,7 @@ class ApplyKeyFilter:
     words: Broadcast
 
     def key_tests(self, context: Context, schema: pl.Schema) -> tuple[None, pl.Expr]:
-        return None, self._filter(context).as_test(self.keys, context.version)
+        return None, self._filter(context).as_test(self.keys)
 
     def _filter(self, context: Context) -> KeyFilter:
         return KeyFilter(self.words.frame(context)["words"].to_numpy())
@@ -47,7 +47,7 @@ class ApplyKeyFilter:
     def __call__(self, context: Context, frames: Frames) -> Frames:
         others = self._filter(context)
         for frame in frames:
-            rows = others.passing(key_codes([frame[name] for name in self.keys], context.version))
+            rows = others.passing(key_codes([frame[name] for name in self.keys]))
             yield frame if len(rows) == frame.height else frame.filter(as_mask(frame.height, rows))
 
 
@@ -91,7 +91,7 @@ class KeySetJoin:
     def __call__(self, context: Context, frames: Frames) -> Frames:
         bitmap = self.words.frame(context)
         if (name := f"join {id(self)}") not in context.cache:
-            context.cache[name] = KeyIndex([bitmap["place"]], nulls_equal=False, version=context.version)
+            context.cache[name] = KeyIndex([bitmap["place"]], nulls_equal=False)
         index, words = context.cache[name], bitmap["word"].to_numpy()
         for frame in frames:
             column = frame[self.key]

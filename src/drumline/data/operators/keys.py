@@ -7,11 +7,10 @@ import polars as pl
 from numpy.typing import NDArray
 
 from drumline.data.operators import _lookup
-from drumline.data.operators.codec import DataType, leaves_of
-from drumline.data.versions import Version
+from drumline.data.operators.codec import DataType
 
 Hashes = NDArray[np.uint64]
-_Hasher = Callable[[pl.Series, Version], Hashes]
+_Hasher = Callable[[pl.Series], Hashes]
 
 _GOLDEN = 0x9E3779B97F4A7C15
 _NULL = np.uint64(0x6A09E667F3BCC908)  # Unlike the hash of 0, so that two common hot keys can be split.
@@ -46,8 +45,8 @@ def decimal_texts(column: pl.Series) -> pl.Series:
     return texts.str.strip_chars_end("0").str.strip_suffix(".") if column.dtype.scale else texts
 
 
-def _hash_values(column: pl.Series, version: Version) -> Hashes:
-    if column.dtype in (pl.Int128, pl.UInt128) and version.hashes_wide_keys:
+def _hash_values(column: pl.Series) -> Hashes:
+    if column.dtype in (pl.Int128, pl.UInt128):
         return _hash_wide_integers(column)
     if column.dtype.is_integer():
         return low_words(column)
@@ -56,58 +55,28 @@ def _hash_values(column: pl.Series, version: Version) -> Hashes:
     return low_words(column.cast(_widest(column.dtype), strict=False).hash(1))
 
 
-def has_other_forms(dtype: DataType) -> bool:
-    """Whether `hash_by_value` may differ from `hash_column` for this type."""
-    return any(map(_has_other_form, leaves_of(dtype)))
-
-
-def _has_other_form(dtype: DataType) -> bool:
-    if isinstance(dtype, pl.Datetime | pl.Duration):
-        return dtype.time_unit != "us"
-    return dtype.is_float() or dtype.is_decimal()
-
-
-def hash_by_value(column: pl.Series, version: Version) -> Hashes:
-    """For a column without parts. Times count as microseconds and numbers as integers, if nothing is lost."""
-    hashes = _hash_values(column, version)
-    if not _has_other_form(dtype := column.dtype):
-        return hashes
-    if isinstance(dtype, pl.Datetime | pl.Duration):
-        ticks, is_finer = column.to_physical(), dtype.time_unit == "ns"
-        is_exact = ticks % 1000 == 0 if is_finer else ticks.is_between(-(2**63 // 1000), 2**63 // 1000)
-        usual = (ticks // 1000 if is_finer else ticks * 1000).cast(pl.Duration("us"))
-    elif dtype.is_float():
-        floats = column.cast(pl.Float64)
-        usual = floats.cast(pl.Int128, strict=False)
-        is_exact = usual.cast(pl.Float64) == floats
-    else:
-        usual = decimal_texts(column).cast(pl.Int128, strict=False)
-        is_exact = usual.is_not_null()
-    return np.where(is_exact.fill_null(False).to_numpy(), _hash_values(usual, version), hashes)
-
-
-def _hash_lists(column: pl.Series, version: Version, of_values: _Hasher) -> Hashes:
+def _hash_lists(column: pl.Series, of_values: _Hasher) -> Hashes:
     lengths = column.list.len().fill_null(0).to_numpy().astype(np.int64)
     items, ends = column.explode(empty_as_null=False, keep_nulls=False), np.cumsum(lengths)
     places = (np.arange(len(items)) - np.repeat(ends - lengths, lengths)).view(np.uint64)
     sums = np.zeros(len(items) + 1, np.uint64)
-    np.cumsum(scramble(hash_column(items, version, of_values) + scramble(places)), out=sums[1:])
+    np.cumsum(scramble(hash_column(items, of_values) + scramble(places)), out=sums[1:])
     hashes: Hashes = sums.take(ends) - sums.take(ends - lengths)
     return hashes
 
 
-def hash_column(column: pl.Series, version: Version, of_values: _Hasher = _hash_values) -> Hashes:
+def hash_column(column: pl.Series, of_values: _Hasher = _hash_values) -> Hashes:
     """Nested values go part by part, since a part that is all null in one block has another type there."""
     if column.null_count() == len(column):
         return np.full(len(column), _NULL)
     if isinstance(column.dtype, pl.Struct):
         hashes = np.zeros(len(column), np.uint64)
         for field in column.struct.unnest():
-            hashes = scramble(hashes + hash_column(field, version, of_values))
+            hashes = scramble(hashes + hash_column(field, of_values))
     elif isinstance(column.dtype, pl.List | pl.Array):
-        hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)), version, of_values)
+        hashes = _hash_lists(column.cast(pl.List(column.dtype.inner)), of_values)
     else:
-        hashes = of_values(column, version)
+        hashes = of_values(column)
     return np.where(column.is_null().to_numpy(), _NULL, hashes) if column.has_nulls() else hashes
 
 
@@ -118,20 +87,20 @@ def scramble(values: Hashes, salt: int = 0) -> Hashes:
     return mixed
 
 
-def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None, version: Version) -> Hashes:
+def hash_keys(frame: pl.DataFrame, keys: Sequence[str] | None) -> Hashes:
     """No keys means all columns."""
     first, *others = sorted(frame.columns) if keys is None else keys
-    hashes = scramble(hash_column(frame[first], version))
+    hashes = scramble(hash_column(frame[first]))
     for name in others:
-        hashes = scramble(hashes + hash_column(frame[name], version))
+        hashes = scramble(hashes + hash_column(frame[name]))
     return hashes
 
 
-def key_codes(keys: Sequence[pl.Series], version: Version) -> Hashes:
+def key_codes(keys: Sequence[pl.Series]) -> Hashes:
     """Cheaper than `hash_keys`, but not spread evenly: an integer is its own code."""
-    codes = hash_column(keys[0], version)
+    codes = hash_column(keys[0])
     for key in keys[1:]:
-        codes = codes * np.uint64(_GOLDEN) + hash_column(key, version)
+        codes = codes * np.uint64(_GOLDEN) + hash_column(key)
     return np.ascontiguousarray(codes)
 
 

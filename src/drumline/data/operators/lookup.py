@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from drumline.data.operators import _lookup
 from drumline.data.operators.keys import Hashes, key_codes
-from drumline.data.versions import Version
 
 Rows = NDArray[np.uint32]
 
@@ -34,11 +33,11 @@ class KeyFilter:
     def add(self, codes: Hashes) -> None:
         _lookup.mark(codes, self.bitmap)
 
-    def as_test(self, names: Sequence[str], version: Version) -> pl.Expr:
+    def as_test(self, names: Sequence[str]) -> pl.Expr:
         """For a Parquet scan, which then decodes the other columns only for the rows that pass."""
 
         def passes(keys: Sequence[pl.Series]) -> pl.Series:
-            return as_mask(len(keys[0]), self.passing(key_codes(keys, version)))
+            return as_mask(len(keys[0]), self.passing(key_codes(keys)))
 
         return pl.map_batches(list(names), passes, pl.Boolean, is_elementwise=True)
 
@@ -74,9 +73,9 @@ def filter_of(codes: Hashes) -> KeyFilter:
 class KeyIndex:
     """A hash table of one side's keys. Its answers are exact, since keys with equal codes are compared."""
 
-    def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool, version: Version) -> None:
-        self._keys, self._nulls_equal, self._version = keys, nulls_equal, version
-        self._codes = key_codes(keys, version)
+    def __init__(self, keys: Sequence[pl.Series], nulls_equal: bool) -> None:
+        self._keys, self._nulls_equal = keys, nulls_equal
+        self._codes = key_codes(keys)
         count = len(self._codes)
         self._heads, self._links = np.zeros(_power_of_two(count), np.uint32), np.empty(count, np.uint32)
         firsts = np.empty(count, np.uint32)
@@ -84,11 +83,11 @@ class KeyIndex:
         self._firsts = firsts if _lookup.build(self._codes, self._heads, self._links, firsts) else None
 
     @classmethod
-    def of(cls, keys: Sequence[pl.Series], nulls_equal: bool, version: Version) -> Self | None:
+    def of(cls, keys: Sequence[pl.Series], nulls_equal: bool) -> Self | None:
         """None if no row can match, if two keys share a code, or if `==` compares them unlike a join."""
         if not len(keys[0]) or any(key.dtype.is_nested() or key.dtype == pl.Null for key in keys):
             return None
-        index = cls(keys, nulls_equal, version)
+        index = cls(keys, nulls_equal)
         if any(key.has_nulls() for key in keys) and not index._can_match.any():
             return None
         if index._firsts is None or _are_their_codes(keys):
@@ -129,7 +128,7 @@ class KeyIndex:
 
     def find(self, keys: Sequence[pl.Series]) -> tuple[Rows, Rows]:
         """The rows of these keys that have a partner, in order, and the first partner of each."""
-        codes = key_codes(keys, self._version)
+        codes = key_codes(keys)
         rows = self.filter.passing(codes)
         firsts = np.empty_like(rows)
         count = _lookup.find(self._codes, self._heads, self._links, codes, rows, firsts)

@@ -7,8 +7,7 @@ import numpy as np
 import polars as pl
 
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.keys import Hashes, hash_by_value, hash_column, scramble
-from drumline.data.versions import Version
+from drumline.data.operators.keys import Hashes, hash_column, scramble
 
 ROUNDS = 4
 LEAST_BITS = 10  # A narrower word mixes poorly.
@@ -16,12 +15,11 @@ CHUNK_ROWS = 2**15  # The rounds then work within the processor's cache.
 _NEVER = 1e-18
 
 
-def draws_by_key(keys: pl.DataFrame, seed: int, version: Version, by_value: bool) -> pl.Series:
+def draws_by_key(keys: pl.DataFrame, seed: int) -> pl.Series:
     """A number in [0, 1) for each row. It is scrambled twice, so that it says nothing of a key's bucket."""
     hashes = np.zeros(keys.height, np.uint64)
     for key in keys:
-        own = hash_column(key, version, hash_by_value) if by_value else hash_column(key, version)
-        hashes = scramble(hashes + own)
+        hashes = scramble(hashes + hash_column(key))
     hashes = scramble(scramble(hashes, seed))
     return pl.Series((hashes >> np.uint64(11)) * 2.0**-53)
 

@@ -22,7 +22,6 @@ from drumline.data.operators.joins import (
 )
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.planner import sizes
-from drumline.data.versions import Version
 
 COUNT = "__drumline_count"
 SAMPLED_ROWS = 8192
@@ -46,16 +45,16 @@ class NoteRepeats:
         for frame in frames:
             if frame.height and set(self.keys) <= set(frame.columns):
                 keys = frame[list(dict.fromkeys(self.keys))]
-                repeats = max(repeats, self._repeats(keys, context.version))
+                repeats = max(repeats, self._repeats(keys))
             yield frame
         context.note(layout=b"%d" % repeats)
 
-    def _repeats(self, keys: pl.DataFrame, version: Version) -> int:
+    def _repeats(self, keys: pl.DataFrame) -> int:
         one_in = max(keys.height // SAMPLED_ROWS, 1)
         starts = np.arange(0, keys.height - one_in + 1, one_in, dtype=np.uint64)
         sample = keys[starts + spread(scramble(starts), one_in)]
         sample = sample if self.nulls_equal else sample.drop_nulls()
-        most = int(np.unique(hash_keys(sample, self.keys, version), return_counts=True)[1].max(initial=0))
+        most = int(np.unique(hash_keys(sample, self.keys), return_counts=True)[1].max(initial=0))
         return max(most - CHANCE_DRAWS, 0) * one_in
 
 
@@ -131,7 +130,7 @@ class CountPairs:
         sides = []
         for side, wanted in zip(self.counts, ranges, strict=True):
             total = _total_counts(side.share(context, wanted))
-            hashes = hash_keys(total, side.keys, context.version)
+            hashes = hash_keys(total, side.keys)
             # Summed first, or the join would pair all keys that share a hash.
             sides.append(_summed(pl.DataFrame({"hash": hashes, COUNT: total[COUNT]})))
         both = sides[LEFT].join(sides[RIGHT], on="hash")

@@ -123,8 +123,7 @@ class ReadRange:
 
 def in_ranges(share: ReducerInput, order: SortOrder) -> Frames:
     """Splits a large share again, through the node's store. Rows keep their order within a frame."""
-    may_split = share.context.version.cuts_large_frames
-    if share.fits or not may_split or (samples := _samples(share, order)).height < 2:
+    if share.fits or (samples := _samples(share, order)).height < 2:
         yield share.whole()
         return
     count = min(sizes.ceil_div(share.size, sizes.BLOCK_BYTES // 2), sizes.MAX_FAN_OUT)

@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce
-from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -22,7 +21,6 @@ from drumline.runtime.failures import task_error
 # A function's first frame is this small, in case it returns a thousand times as much.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
-REJOINED_BYTES = 4 * sizes.FRAME_BYTES
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
 WHOLE_BLOCKS, CUT_BLOCK = b"whole blocks:", b"cut block:"  # They begin the notes of `note_blocks`.
 _IN_ORDER = pl.QueryOptFlags(predicate_pushdown=False)
@@ -104,23 +102,9 @@ class CallFunction:
     function: Callable[..., Any]
     declared: pl.Schema | None
     keep_frames: bool
-    rejoins: bool = False  # What it makes of one frame is one frame, if that is not too large.
     memory: int = 0
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        if not self.rejoins:
-            return self._in_slices(context, frames)
-        taken = 0
-
-        def counted(frame: pl.DataFrame) -> pl.DataFrame:
-            nonlocal taken
-            taken += 1
-            return frame
-
-        by_frame = groupby(self._in_slices(context, transform(counted, frames)), lambda _: taken)
-        return flat_map(_rejoined, (results for _, results in by_frame))
-
-    def _in_slices(self, context: Context, frames: Frames) -> Frames:
         allowed_bytes, growth = TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
@@ -155,7 +139,7 @@ class CallFunction:
                     f"{self.label} must return a polars.DataFrame or yield several, not "
                     f"{type(result).__module__}.{type(result).__qualname__}"
                 )
-            result = _with_own_arrays(result) if context.version.copies_functions_frames else result
+            result = _with_own_arrays(result)
             if self.declared is None:
                 if result.width:
                     yield result
@@ -181,23 +165,6 @@ def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
     kept = pl.String, pl.Binary, pl.Boolean, pl.Null, pl.Object  # None has NumPy's layout.
     # Without its name, which `gather` could take for a pattern.
     return pl.DataFrame({e.name: e if e.dtype in kept else e.alias("").gather(rows) for e in frame})
-
-
-def _rejoined(parts: Frames) -> Frames:
-    """As one frame, unless they are too large or of different types."""
-    held, size, parts = list[pl.DataFrame](), 0, iter(parts)
-    for part in parts:
-        held.append(part)
-        if (size := size + codec.size_of(part)) > REJOINED_BYTES:
-            break
-    else:
-        filled = [part for part in held if part.height]
-        types = codec.first_types(part.schema for part in filled)
-        filled = [codec.refined(part, types) for part in filled]
-        if filled and all(part.schema == types for part in filled):
-            held = [pl.concat(handed_over(filled), rechunk=False)]
-    yield from handed_over(held)
-    yield from parts
 
 
 def rows_that_show_types(context: Context, frames: Frames) -> Frames:

@@ -16,7 +16,6 @@ from drumline.data.logical.trees import Tree, from_tree, rewrite, to_tree
 from drumline.data.operators import _sums
 from drumline.data.operators.lookup import KeyIndex, Rows
 from drumline.data.operators.steps import ALL_ROWS, collect
-from drumline.data.versions import Version
 
 LEAST_ROWS = 8192  # Below this, the further calls into Polars cost more than they save.
 _TOTAL = "__drumline_total_"
@@ -31,10 +30,9 @@ class Sums:
     summed: dict[str, pl.Expr]  # Operands, by the name of their total.
     counted: tuple[pl.Expr, ...]  # Operands whose count is the group's length, unless they have nulls.
     results: tuple[pl.Expr, ...]
-    version: Version
 
     @classmethod
-    def of(cls, keys: Sequence[str], aggregates: Sequence[pl.Expr], version: Version) -> Self | None:
+    def of(cls, keys: Sequence[str], aggregates: Sequence[pl.Expr]) -> Self | None:
         """For a split's aggregates. None unless they are only sums, counts and arithmetic."""
         summed: dict[str, pl.Expr] = {}
         names: dict[str, str] = {}
@@ -59,7 +57,7 @@ class Sums:
             if not _is_arithmetic(tree, of_totals=True):
                 return None
             results.append(from_tree(tree).alias(aggregate.meta.output_name()))
-        return None if ALL_ROWS in keys else cls(tuple(keys), summed, tuple(counted), tuple(results), version)
+        return None if ALL_ROWS in keys else cls(tuple(keys), summed, tuple(counted), tuple(results))
 
     def __call__(self, frame: pl.DataFrame) -> pl.DataFrame | None:
         """A row for each key, in the order of their first rows. None if the frame is one for Polars."""
@@ -75,7 +73,7 @@ class Sums:
         if any(operands[name].dtype not in (pl.Int64, pl.UInt64, pl.Float64) for name in self.summed):
             return None
         keys = frame[list(self.keys)].rechunk()
-        if (index := KeyIndex.of(keys.get_columns(), nulls_equal=True, version=self.version)) is None:
+        if (index := KeyIndex.of(keys.get_columns(), nulls_equal=True)) is None:
             return None
         groups, leaders, lengths = np.empty((3, frame.height), np.uint32)
         count = _sums.number(index.firsts, groups, leaders, lengths)

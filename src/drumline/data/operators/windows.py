@@ -161,7 +161,7 @@ class RunningCalls:
 
 def count_repeats(context: Context, keys: Frames) -> None:
     """A sink. Notes how many rows equal an earlier one."""
-    for hashes in (hash_keys(frame, None, context.version) for frame in merge_all(context, keys)):
+    for hashes in (hash_keys(frame, None) for frame in merge_all(context, keys)):
         context.note(len(hashes) - pl.Series(hashes).n_unique())
 
 

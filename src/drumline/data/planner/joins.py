@@ -16,7 +16,6 @@ from drumline.data.planner.flow import Flow, StoredBlocks, schema_of
 from drumline.data.planner.node import NodePlanner, as_broadcast
 from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 from drumline.data.scheduler.stage import Stage
-from drumline.data.versions import Version
 
 STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
 STAGE_LESSER_BYTES = 4 * sizes.MIB  # Of the sides but the largest, since each has an index too.
@@ -89,9 +88,7 @@ class JoinPlanner:
         return await self.planner.broadcast(self._noting_repeats(stored.as_one(), side), f"broadcast {side}")
 
     async def _shuffle_join(self, flows: list[Flow]) -> Flow:
-        flows = [
-            _for_shuffle(self.spec, side, flow, self.planner.query.version) for side, flow in enumerate(flows)
-        ]
+        flows = [_for_shuffle(self.spec, side, flow) for side, flow in enumerate(flows)]
         if self.node.how == "full":
             # Small sides then get many buckets too, among which a hot key's stands out.
             flows = [replace(flow, may_grow=True) for flow in flows]
@@ -155,7 +152,7 @@ class JoinPlanner:
         return flow
 
 
-def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow, version: Version) -> Flow:
+def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:
     """Leaves a key that makes no pairs large on one side at most, so that several tasks can share it."""
     keys = spec.keys[side]
     if not spec.nulls_equal and spec.how not in joins.KEEPS_UNMATCHED[side]:
@@ -165,7 +162,7 @@ def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow, version: Version) 
     if side == RIGHT and not spec.makes_pairs:
         distinct = partial(pl.LazyFrame.unique, subset=keys, keep="first", maintain_order=True)
         shrink = steps.Fused((steps.Operation("join", distinct),))
-        flow = flow.then(None, groups.Combine(keys, shrink, steps.Fused(()), version))
+        flow = flow.then(None, groups.Combine(keys, shrink, steps.Fused(())))
     return flow
 
 

@@ -65,10 +65,8 @@ class NodePlanner(ABC):
 
     def reread(self, stored: StoredBlocks, role: str = "input 0") -> Flow:
         """Thousands of tasks' outputs are each read by one task, which can then run where its rows are."""
-        task_bytes = 0
-        if self.query.version.reads_by_task:
-            wanted = sizes.rereading_bytes(len(stored.stage.needs), stored.size)
-            task_bytes = self.choose(f"{role}.task bytes", wanted)
+        wanted = sizes.rereading_bytes(len(stored.stage.needs), stored.size)
+        task_bytes = self.choose(f"{role}.task bytes", wanted)
         return stored.flow(self.partition_bytes(role, stored.size), task_bytes)
 
     async def run(self, role: str, flow: Flow, sink: Sink, label: str) -> Stage:
@@ -94,7 +92,7 @@ class NodePlanner(ABC):
         read = self.node.inputs[0]
         if not (isinstance(read, Read) and flow.schema):
             return None
-        if self.query.version.calls_functions_once and calls_function(read):
+        if calls_function(read):
             return None  # Its filter might keep other rows the second time.
         if not self.choose("reads twice", read.source.is_columnar and not flow.stored):
             return None

@@ -18,7 +18,6 @@ from drumline.data.logical.expressions import depends_on_types
 from drumline.data.logical.fingerprint import calls_function
 from drumline.data.logical.lowered import (
     CheckedAggregate,
-    Draw,
     Fence,
     Materialized,
     Project,
@@ -33,19 +32,15 @@ from drumline.data.logical.properties import may_widen, order_depends_on_sizes, 
 from drumline.data.logical.selectors import columns_of
 from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import AcrossRows
-from drumline.data.old import draws as old_draws
-from drumline.data.old import splits as old_splits
-from drumline.data.old.records import OldJoinPlanner, old_node_keys
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, few_groups, functions, sizes, subsets
+from drumline.data.planner import aggregates, few_groups, functions, key_splits, sizes, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import Query, together
-from drumline.data.planner.record import FILLS_AS_POLARS, KEYS_BY_VALUE
 from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
@@ -74,59 +69,41 @@ async def plan_last_stage(
     query: Query, wanted: Wanted = None, limit: int | None = None, is_kept: bool = False
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
-    old_splits.check_splits_by_place(query)
-    old_splits.check_short_years(query)
-    if query.version.draws_by_values:
-        await old_draws.learn_stored_orders(query)
-    fills_as_polars = FILLS_AS_POLARS in query.saved.choices
-    plan = await _in_thread(optimize, query.pinned.plan, wanted, query.version, fills_as_polars)
-    keys = old_node_keys(plan) if query.version.is_old else node_keys(plan)
+    key_splits.check_short_years(query.pinned.plan)
+    plan = await _in_thread(optimize, query.pinned.plan, wanted)
+    keys = node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, limits = properties(plan, is_kept), {plan: limit}
     for node in reversed(list(walk(plan))):
         if isinstance(node, Limit | nodes.ComputedColumns | Project) and uses[node.inputs[0]] == 1:
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
-    coarse = set() if query.version.is_old else _cut_coarsely(plan)
+    coarse = _cut_coarsely(plan)
     fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
     calling = {node for node in walk(plan) if not isinstance(node, nodes.MapBatches) and calls_function(node)}
     query.has_function_in_expression |= bool(calling)
-    in_expressions = fenced & calling if query.version.calls_functions_once else set()
+    in_expressions = fenced & calling
     trusting = (node for node in walk(plan) if isinstance(node, nodes.Select) and node.trusts_first_frames)
     trusted = {each for node in trusting for each in walk(node)}
-    needs_types = _feeding_steps(plan) if query.version.learns_schemas else set()
-    draws = [node for node in walk(plan) if isinstance(node, Draw) and node.may_go_by_values]
-    before_draws = {each for draw in draws for each in walk(draw) if isinstance(each, nodes.MapBatches)}
-    unordered, shown = set[Plan](), dict[Plan, pl.Schema | None]()
-    copies = functions.Copies(query, plan)
+    needs_types = _feeding_steps(plan)
+    shown = dict[Plan, pl.Schema | None]()
 
     async def build(node: Plan) -> Flow:
         planner = _Operators(query, keys[node], node, limits.get(node), node in coarse)
         if isinstance(node, nodes.Join):
-            await planner.joining(node).broadcast_early(await flows[node.inputs[RIGHT]])
+            await JoinPlanner(planner, node).broadcast_early(await flows[node.inputs[RIGHT]])
         inputs = [await flows[child] for child in node.inputs]
         schema = node.schema or planner.check(*(flow.schema for flow in inputs))
         if isinstance(node, KeySplit):
             types = likely_schema(node.inputs[0], shown)
-            if types is None and query.version.learns_schemas:
+            if types is None:
                 types = await learn_schema(query, f"{keys[node]}.keys", inputs[0]) or pl.Schema()
-            old_splits.check_key_split(query, node, types)
-        if isinstance(node, Draw):
-            by_values = node.has_unordered_store or not unordered.isdisjoint(walk(node))
-            if by_values:
-                old_draws.refuse_if_cut_by_order(node, unordered)
-            flow = old_draws.with_draws(query, node, keys[node], inputs[0], by_values)
-        elif isinstance(node, nodes.MapBatches):
-            # Slices of a frame with no fixed order have other rows each time, and draws go by frames.
-            flow = _call(
-                node, inputs[0], rejoins=node in before_draws and not unordered.isdisjoint(walk(node))
-            )
+            key_splits.check_keys(node, types)
+        if isinstance(node, nodes.MapBatches):
+            flow = _call(node, inputs[0])
         else:
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
         flow = flow if flow.keep_frames else flow.as_blocks(False)
-        if node in before_draws and await old_draws.has_no_fixed_order(query, keys[node], flow):
-            unordered.add(node)
-        flow = await copies.with_one_value(node, keys[node], flow)
         is_unknown = isinstance(node, nodes.MapBatches) and schema is None and node in needs_types
         if is_unknown and (learned := await learn_schema(query, keys[node], flow)):
             assert isinstance(node, nodes.MapBatches)
@@ -187,12 +164,12 @@ def _feeding_steps(plan: Plan) -> set[Plan]:
 def _needs_fine_cuts(node: Plan) -> bool:
     """A function may be slow, so its partitions are small.
 
-    Draws and row numbers can depend on the partitions. They get small ones too, so that adding a function
+    Samples and row numbers can depend on the partitions. They get small ones too, so that adding a function
     after them does not change them.
     """
     if isinstance(node, nodes.WithRowIndex | ByPlace):
         return order_depends_on_sizes(node)
-    return isinstance(node, nodes.MapBatches | nodes.Repartition | Draw)
+    return isinstance(node, nodes.MapBatches | nodes.Repartition)
 
 
 class _Operators(NodePlanner):
@@ -231,7 +208,7 @@ class _Operators(NodePlanner):
             case nodes.Sort():
                 return await self._sort(node, *inputs)
             case nodes.Join():
-                return await self.joining(node).build(*inputs)
+                return await JoinPlanner(self, node).build(*inputs)
             case Limit():
                 return await subsets.limit(self, node, *inputs)
             case Sample():
@@ -242,22 +219,18 @@ class _Operators(NodePlanner):
                 return await WindowPlanner(self, node).build(inputs)
         raise AssertionError(f"no way to run {node.operator}")
 
-    def joining(self, node: nodes.Join) -> JoinPlanner:
-        return (OldJoinPlanner if self.query.version.is_old else JoinPlanner)(self, node)
-
     async def _read(self, node: Read) -> Flow:
         source, pinned = node.source, self.query.pinned.pins[node.source]
 
         @making_lasting_objects()
         def cut() -> list[Input]:
-            may_be_long = self.query.version.has_long_splits and blocks.is_text(source)
-            longest = sizes.LONG_SPLIT_BYTES if may_be_long else sizes.MAX_SPLIT_BYTES
+            longest = sizes.LONG_SPLIT_BYTES if blocks.is_text(source) else sizes.MAX_SPLIT_BYTES
             if isinstance(source, FileSource):
                 source.refuse_losses(pinned, node.predicate)
             pruned = source.scanned_for(node.predicate) if isinstance(source, FileSource) else source
             splits = pruned.splits(pinned, longest)
             total = sum(split.bytes for split in splits)
-            is_huge = may_be_long and total >= sizes.HUGE_INPUT_BYTES
+            is_huge = blocks.is_text(source) and total >= sizes.HUGE_INPUT_BYTES
             target = sizes.long_split_bytes(total) if is_huge else sizes.split_bytes(total)
             if self.is_coarse and source.is_columnar:
                 target = sizes.columnar_split_bytes(
@@ -271,7 +244,7 @@ class _Operators(NodePlanner):
         inputs = await asyncio.to_thread(cut)
         total = sum(each.size for each in inputs)
         estimate = total * len(node.schema or ()) // max(len(source.schema), 1)
-        if not self.query.version.is_old and isinstance(source, FileSource) and source.is_columnar:
+        if isinstance(source, FileSource) and source.is_columnar:
             middle, names = inputs[len(inputs) // 2].value, list(node.schema or ())
             if share := await asyncio.to_thread(decoded_share, middle, source.storage, names):
                 estimate = int(total * share)
@@ -280,30 +253,21 @@ class _Operators(NodePlanner):
             blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True, scanned=scanned
         )
         estimate //= 1 if node.predicate is None else FILTER_GUESS
-        is_blocks = source.fixed_blocks and self.query.version.feeds_functions_whole
-        return Flow((branch,), (node.operator,), estimate).as_blocks(is_blocks)
+        return Flow((branch,), (node.operator,), estimate).as_blocks(source.fixed_blocks)
 
     def _row_wise_step(self, flow: Flow, after: pl.Schema | None) -> Step:
         node, before = self.node, flow.schema
-        if isinstance(node, KeySplit):
-            node = replace(node, by_value=KEYS_BY_VALUE in self.query.saved.choices)
         applied = operation(node)
-        awaits_types = self.query.version.checks_arithmetic and node.inputs[0].schema is None
-        if (
-            awaits_types
-            and isinstance(node, nodes.Computation)
-            and arithmetic.may_wrap(node.computed, self.query.version)
-        ):
-            applied = steps.Operation(
-                node.operator, arithmetic.CheckedOnArrival(cut_loose(node), self.query.version)
-            )
+        awaits_types = node.inputs[0].schema is None
+        if awaits_types and isinstance(node, nodes.Computation) and arithmetic.may_wrap(node.computed):
+            applied = steps.Operation(node.operator, arithmetic.CheckedOnArrival(cut_loose(node)))
         keys = flow.properties.whole_keys if flow.keep_frames else ()
-        if keys is not None and (self.query.version.cuts_large_frames or not flow.keep_frames):
+        if keys is not None:
             if node.operator == "explode":
                 return expansion.Expand(applied, expansion.by_list_lengths, keys)
-            if not self.query.version.is_old and may_widen(node):
+            if may_widen(node):
                 return expansion.Expand(applied, expansion.by_any_sample, keys)
-            may_add_lists = self.query.version.cuts_large_frames and isinstance(node, nodes.ComputedColumns)
+            may_add_lists = isinstance(node, nodes.ComputedColumns)
             if expansion.adds_lists(before, after) if before and after else may_add_lists:
                 return expansion.Expand(applied, expansion.by_sample, keys)
         return steps.Fused((applied,))
@@ -343,7 +307,7 @@ class _Operators(NodePlanner):
             size = stored.size
             flow = stored.evenly(
                 node.partitions or sizes.ceil_div(size, self.partition_bytes("input 0", size))
-            ).as_blocks(self.query.version.feeds_functions_whole)
+            ).as_blocks(True)
         elif node.partitions is None:
             flow = await self._by_key(flow, node.by, read_keys)
         else:
@@ -356,33 +320,29 @@ class _Operators(NodePlanner):
         return replace(flow, labels=(node.operator,))
 
     async def _unique(self, node: nodes.Unique, flow: Flow) -> Flow:
-        shrink, is_old = operation(node), self.query.version.is_old
+        shrink = operation(node)
         if node.keep == "none":
             shrink = steps.Operation(node.operator, partial(groups.first_and_last, node.subset))
-        combine = groups.Combine(node.subset, steps.Fused((shrink,)), steps.Fused(()), self.query.version)
-        if not (is_old and node.keep == "none"):
-            flow = flow.then(None, combine)
-        again = None if is_old else groups.Recombine(combine)
+        combine = groups.Combine(node.subset, steps.Fused((shrink,)), steps.Fused(()))
+        flow, again = flow.then(None, combine), groups.Recombine(combine)
         flow = await self._by_key(flow, node.subset, groups.ReadCandidates, again)
         return flow.fuse(node.operator, operation(node))
 
     async def _aggregate(self, node: nodes.Aggregate, flow: Flow) -> Flow:
-        version = self.query.version
-        schema, is_new = flow.schema, not version.is_old
-        checks = version.checks_overflow
+        schema = flow.schema
 
         def split(schema: pl.Schema | None) -> tuple[tuple[pl.Expr, ...], aggregates.Halves | None]:
             whole = node.aggregates
-            if version.checks_arithmetic and schema is not None:
-                whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys, version))
+            if schema is not None:
+                whole = tuple(one for each in whole for one in columns_of(each, schema, node.keys))
                 if not isinstance(node, CheckedAggregate):
-                    whole = arithmetic.checked(whole, schema, version, node.keys)
-            elif version.checks_arithmetic and arithmetic.may_wrap(whole, version):
+                    whole = arithmetic.checked(whole, schema, node.keys)
+            elif arithmetic.may_wrap(whole):
                 return whole, None
-            if checks and schema is None and any(map(overflow.needs_types, whole)):
+            if schema is None and any(map(overflow.needs_types, whole)):
                 return whole, None
-            whole = aggregates.checked(whole, node.keys, schema) if checks else whole
-            return whole, aggregates.split(node.keys, whole, schema, combines_more=is_new)
+            whole = aggregates.checked(whole, node.keys, schema)
+            return whole, aggregates.split(node.keys, whole, schema, combines_more=True)
 
         whole, halves = await _in_thread(split, schema)
         if halves is None and schema is None:
@@ -394,12 +354,12 @@ class _Operators(NodePlanner):
         again, reader = None, partial(groups.ReadAggregates, expressions=whole)
         if halves is not None:
             partials, shrink = halves.partial, None
-            if is_new and (recombining := aggregates.recombining(partials)):
+            if recombining := aggregates.recombining(partials):
                 partials, merges = recombining
                 shrink = await self._grouping(node, merges)
-                again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(()), version))
+                again = groups.Recombine(groups.Combine(node.keys, shrink, steps.Fused(())))
             each_row = _by_group(node, groups.aggregate_each_row, partials)
-            combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row, version)
+            combine = groups.Combine(node.keys, await self._grouping(node, partials), each_row)
             flow = flow.then(node.operator, combine)
             if shrink:
                 flow = await few_groups.merged_early(self, flow, groups.Accumulate(shrink))
@@ -408,8 +368,7 @@ class _Operators(NodePlanner):
         return replace(await self._by_key(flow, node.keys, reader, again), labels=(node.operator,))
 
     async def _grouping(self, node: nodes.Aggregate, expressions: tuple[pl.Expr, ...]) -> groups.Grouping:
-        version = self.query.version
-        sums = None if version.is_old else await _in_thread(Sums.of, node.keys, expressions, version)
+        sums = await _in_thread(Sums.of, node.keys, expressions)
         return groups.Grouping(sums, _by_group(node, steps.aggregate, expressions))
 
     async def _sort(self, node: nodes.Sort, flow: Flow) -> Flow:
@@ -441,9 +400,9 @@ class _Operators(NodePlanner):
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
 
 
-def _call(node: nodes.MapBatches, flow: Flow, rejoins: bool) -> Flow:
+def _call(node: nodes.MapBatches, flow: Flow) -> Flow:
     label, is_whole = function_label(node), flow.keep_frames
-    step = steps.CallFunction(label, node.fn, node.declared, is_whole, rejoins and not is_whole, node.memory)
+    step = steps.CallFunction(label, node.fn, node.declared, is_whole, node.memory)
     return flow.with_whole_blocks(label).then(label, step, may_grow=True)
 
 

@@ -51,7 +51,7 @@ class _Reducers:
         runs = list(sizes.runs(totals, self.planner.partition_bytes("shuffle", sum(totals))))
         skewed: dict[range, int] = {}
         branches: list[Branch] = []
-        if not self.planner.query.version.is_old and (suspects := self._suspects(runs)):
+        if suspects := self._suspects(runs):
             counts = await together([self._count_keys(side, suspects) for side in SIDES])
             pair_bytes = await self._pair_bytes(suspects, counts)
             task_bytes = self.planner.choose(

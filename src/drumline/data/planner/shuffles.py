@@ -95,7 +95,7 @@ class ShufflePlanner:
     async def by_key(self, flow: Flow, route: exchange.ByHash, reader_of: Any) -> Flow:
         """Shuffles the rows, and gives partitions that each have all rows of their keys."""
         # How far a second pass combines the rows is known only once it has run.
-        is_lazy = self.query.version.splits_lazily and self.combine is None
+        is_lazy = self.combine is None
         [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, is_lazy)
         if is_lazy and shuffle.sites and shuffle.size:
             return await self._split_lazily(shuffle, route, factor, reader_of)
@@ -117,7 +117,7 @@ class ShufflePlanner:
 
     async def into(self, count: int, flow: Flow, route: Route) -> Shuffle:
         """Shuffles into exactly this many buckets."""
-        first_count = self._first_pass_buckets(count, flow.partitions, flow.estimated_bytes)
+        first_count = sizes.first_pass_buckets(count, flow.partitions, flow.estimated_bytes)
         if (factor := self._choose("split factor", sizes.ceil_div(count, first_count))) == 1:
             return await self._first_pass("shuffle", flow, route, count)
         coarsely = partial(exchange.coarsely, route, count, factor)
@@ -133,9 +133,6 @@ class ShufflePlanner:
     def _choose(self, name: str, value: int) -> int:
         return self.query.choose(f"{self.key}.{name}", value)
 
-    def _first_pass_buckets(self, count: int, maps: int, estimated_bytes: int) -> int:
-        return count if self.query.version.is_old else sizes.first_pass_buckets(count, maps, estimated_bytes)
-
     def _partition_bytes(self, shuffle: Shuffle) -> int:
         return self._choose("shuffle.partition bytes", sizes.partition_bytes(shuffle.size, self.is_coarse))
 
@@ -146,7 +143,7 @@ class ShufflePlanner:
         flows = [flow for flow, _ in sides.values()]
         estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
         guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
-        count = self._first_pass_buckets(guess, maps, estimate)
+        count = sizes.first_pass_buckets(guess, maps, estimate)
         count = self._choose("buckets", max(count, sizes.node_buckets(estimate)) if is_lazy else count)
         first_pass = partial(self._first_pass, in_runs=count < guess)
         if is_lazy and count < guess and (length := self._merged_maps(flows[0], count)) > 1:
@@ -154,7 +151,7 @@ class ShufflePlanner:
         firsts = await together([first_pass(role, *side, count) for role, side in sides.items()])
         totals = total_sizes(firsts)
         usual_bytes = statistics.median_low(totals)  # Not the mean, since no pass splits a hot key.
-        factor = 1 if self.query.version.is_old else sizes.split_factor(usual_bytes, sum(totals))
+        factor = sizes.split_factor(usual_bytes, sum(totals))
         if is_lazy and factor > 1:  # A large partition has several buckets, so that no third pass splits it.
             factor = max(factor, sizes.ceil_div(usual_bytes, sizes.BLOCK_BYTES))
         factor = self._choose("split factor", factor)

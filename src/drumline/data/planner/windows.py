@@ -79,18 +79,18 @@ class WindowPlanner:
         node, flow = self.node, inputs[0]
         if isinstance(node, Window) and not node.outputs:
             return flow
-        if not (self.planner.query.version.checks_arithmetic and isinstance(node, Window | Totals)):
+        if not isinstance(node, Window | Totals):
             return await self._build(inputs)
         keys = (*node.keys, *node.order_by) if isinstance(node, Window) else ()
-        if not arithmetic.may_wrap((*keys, *node.expressions), version := self.planner.query.version):
+        if not arithmetic.may_wrap((*keys, *node.expressions)):
             return await self._build(inputs)
         if (schema := flow.schema) is None:
             stored = await self.planner.store("input 0", flow)
             node.output_schema(schema := _schema(stored))
             flow = self.planner.reread(stored)
         if isinstance(node, Totals):
-            return await replace(self, node=arithmetic.with_checks(node, schema, version))._build([flow])
-        window, results = arithmetic.window_with_checks(node, schema, version)
+            return await replace(self, node=arithmetic.with_checks(node, schema))._build([flow])
+        window, results = arithmetic.window_with_checks(node, schema)
         flow = await replace(self, node=window)._build([flow])
         return flow.fuse(None, steps.Operation(node.operator, methodcaller("select", results)))
 
@@ -123,7 +123,7 @@ class WindowPlanner:
 
     def _checked(self, calls: Sequence[pl.Expr], schema: pl.Schema) -> tuple[pl.Expr, ...]:
         """So that no count or sum wraps round. A `group_by` does this for itself."""
-        if not (self.planner.query.version.checks_overflow and any(map(overflow.has_totals, calls))):
+        if not any(map(overflow.has_totals, calls)):
             return tuple(calls)
         if isinstance(self.node, OrderedWindow):  # Its calls may read earlier ones.
             schema = reduce(pl.LazyFrame.with_columns, calls, without_rows(schema)).collect_schema()

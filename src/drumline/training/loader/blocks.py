@@ -17,7 +17,6 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from drumline.data.stored_block import CURRENT, Version
 from drumline.errors import PlanError
 from drumline.training.loader import _pick
 from drumline.training.loader.column_types import list_items, to_array
@@ -121,9 +120,9 @@ def retype(note: bytes, shown: Mapping[str, bytes]) -> bytes:
     return msgspec.msgpack.encode(_Note(columns, read.labels))
 
 
-def encode(frame: pl.DataFrame, version: Version = CURRENT) -> tuple[list[Any], bytes]:
+def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
     """Return a block's buffers, and the note that `read_note` reads."""
-    stored, rows = [_store(series, version) for series in frame], sampled_rows(frame.height)
+    stored, rows = [_store(series) for series in frame], sampled_rows(frame.height)
     labels = [
         label
         for series, (column, values) in zip(frame, stored, strict=True)
@@ -134,9 +133,8 @@ def encode(frame: pl.DataFrame, version: Version = CURRENT) -> tuple[list[Any], 
     return pack(stored, frame.height), msgspec.msgpack.encode(note)
 
 
-def _store(series: pl.Series, version: Version) -> tuple[Column, Stored]:
-    is_typed = version.types_null_lists or series.null_count() < len(series)
-    if not is_typed or (items := list_items(series)) is None:
+def _store(series: pl.Series) -> tuple[Column, Stored]:
+    if (items := list_items(series)) is None:
         return store_column(series, to_array)
     return Column(series.name, "O", (), "list", items.dtype.str), _lists_of(items, series.list.len())
 

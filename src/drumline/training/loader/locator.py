@@ -9,10 +9,9 @@ from typing import TypeVar
 from drumline.data.block_stream import Block
 from drumline.training.loader import chunks, resizing
 from drumline.training.loader.assignment import ShuffleBuffer, WindowAssignment, assign
-from drumline.training.loader.blocks import Columns, layout_of
+from drumline.training.loader.blocks import Columns, layout_of, read_note, same_types
 from drumline.training.loader.messages import BufferPart, LocatedBuffer, NextRows, Segment
 from drumline.training.loader.plan import EpochPlan, share_of
-from drumline.training.loader.versions import BLOCK_FORMATS, BlockFormat
 
 T = TypeVar("T")
 
@@ -25,13 +24,13 @@ BLOCKS_KEPT = 4096  # Of each window. A large block is in every rank's answer.
 class Places:
     """Where a window's blocks were at one moment."""
 
-    def __init__(self, by_partition: dict[int, Sequence[Block] | None], format: BlockFormat) -> None:
+    def __init__(self, by_partition: dict[int, Sequence[Block] | None]) -> None:
         @lru_cache(BLOCKS_KEPT)
         def find(partition: int, index: int) -> tuple[Block, bytes, int]:
             """The block, its layout and the bytes of a record."""
             blocks = by_partition[partition]
             assert blocks is not None
-            layout, _ = format.read_note((block := blocks[index]).layout)
+            layout, _ = read_note((block := blocks[index]).layout)
             return block, layout, layout_of(layout).record.itemsize
 
         self.partitions, self._find = by_partition.keys(), find
@@ -57,7 +56,6 @@ class Locator:
     def __init__(self, plan: EpochPlan, blocks_of: Callable[[int], Sequence[Block] | None]) -> None:
         self._plan = plan
         self._blocks_of = blocks_of
-        self._format = BLOCK_FORMATS[plan.rules.version]
         self._places: dict[int, Places] = {}  # By window. The rest belong to the thread that answers.
         self._assignments: dict[int, WindowAssignment] = {}
         self._layouts: set[bytes] = set()
@@ -110,7 +108,7 @@ class Locator:
     def _places_in(self, index: int) -> Places:
         window = self._plan.windows[index]
         partitions = self._plan.order[window.start : window.stop]
-        return Places({each: self._blocks_of(each) for each in partitions}, self._format)
+        return Places({each: self._blocks_of(each) for each in partitions})
 
     def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
         yield from map(places.locate, self._assignment(index).buffers(rank, row))
@@ -145,9 +143,9 @@ class Locator:
             notes = (
                 block.layout for _, shapes in self._plan.shapes(window) for block in shapes if block.rows
             )
-            for layout, _ in map(self._format.read_note, notes):
+            for layout, _ in map(read_note, notes):
                 if layout not in self._layouts:
-                    columns = self._format.merge_columns(columns, layout_of(layout).columns)
+                    columns = same_types(columns, layout_of(layout).columns)
                     self._layouts.add(layout)
             self._columns.append(columns)
         return self._columns[index + 1] or ()

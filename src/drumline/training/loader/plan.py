@@ -48,7 +48,6 @@ class Rules(Struct, frozen=True):
     workers: int
     seed: int
     shuffle: bool
-    version: int = VERSION
     narrowest: int = 8  # In partitions, as are the next three.
     wide: int = 256
     widest: int = 4096

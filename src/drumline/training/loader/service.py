@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.data.block_stream import BlockStream, Plan, open_block_stream, version_for
+from drumline.data.block_stream import BlockStream, Plan, open_block_stream
 from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
@@ -19,6 +19,7 @@ from drumline.rpc.retry import every
 from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
+from drumline.training.loader.blocks import encode, read_note, retype
 from drumline.training.loader.locator import Locator
 from drumline.training.loader.messages import (
     AskForRows,
@@ -32,7 +33,7 @@ from drumline.training.loader.messages import (
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.prefetch import PAST_THE_END, EpochRow, PrefetchPolicy
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
-from drumline.training.loader.versions import BLOCK_FORMATS, header_of, read_header
+from drumline.training.loader.versions import header_of, read_header
 from drumline.training.loader.waiting import WaitingRoom
 
 # Of all stores, for rows that are read once. Members read ahead into the stores too, and rows lie unevenly.
@@ -67,13 +68,11 @@ async def open_rows(
 async def open_blocks(
     session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None
 ) -> tuple[BlockStream, Rules]:
-    """With `saved`, the rules are of the version that its run began with."""
+    """With `saved`, the rules are those that its run began with."""
     if saved is not None:
         rules, saved = read_header(saved, rules)
-    format = BLOCK_FORMATS[rules.version]
     compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
-    encode = partial(format.encode, version=version_for(saved))
-    return await open_block_stream(session, plan, encode, name, saved, compress, format.retype), rules
+    return await open_block_stream(session, plan, encode, name, saved, compress, retype), rules
 
 
 class RowService:
@@ -111,7 +110,7 @@ class RowService:
 
     def _serve(self, rules: Rules, began_with: dict[int, int]) -> None:
         """Each size of gang has its own topic, so that requests from an earlier gang are refused."""
-        self._rules, read_note = rules, BLOCK_FORMATS[rules.version].read_note
+        self._rules = rules
         self.ticket = RowTicket(self._session.address, f"the training call {secrets.token_hex(8)}", rules)
         self._prefetch = PrefetchPolicy(
             rules, self._stream.known, lambda block: read_note(block.layout)[1], began_with

@@ -22,9 +22,7 @@ def seed_generators(seed: int, rank: int, data: RowTicket | None) -> None:
     random.seed(for_python)
     np.random.seed(for_numpy)
     watch_polars_seed()
-    sharing: Sharing = "from the first parameter"
-    if data is not None:  # A run of version 1 must draw the set-up that it began with.
-        sharing = "never" if data.rules.version == 1 else "from the start"
+    sharing: Sharing = "from the first parameter" if data is None else "from the start"
     seed_torch(int(np.random.SeedSequence(seed).generate_state(4)[3]), for_torch, sharing)
 
 

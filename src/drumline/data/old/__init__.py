@@ -1,1 +1,0 @@
-"""What the engine needs to go on with earlier releases' runs, splits and writes."""
