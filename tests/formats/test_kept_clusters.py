@@ -29,9 +29,9 @@ def test_an_earlier_run_loads_whole_and_is_not_resumed(make_cluster, store, rele
 
 def test_a_run_of_the_last_release_resumes_with_the_bits_of_a_straight_run(make_cluster):
     cluster = kept_cluster(make_cluster, "sqlite", "0.7.0")
-    resumed, straight = (cluster.run(PROGRAM, mode) for mode in ("resume", "straight"))
-    assert "resumes from step 20" in resumed.stderr
-    assert json.loads(resumed.stdout) == json.loads(straight.stdout)
+    resumed, straight = (json.loads(cluster.run(PROGRAM, mode).stdout) for mode in ("resume", "straight"))
+    assert [rank[0] for rank in resumed] == [20, 20]
+    assert [rank[1:] for rank in resumed] == [rank[1:] for rank in straight]
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
