@@ -26,6 +26,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Programs
 
+- [Steps, in place of replaying programs](steps.md)
 - [Series: nights in order](series.md)
 - [Which old runs resume](old-runs.md)
 

@@ -25,6 +25,7 @@ SMALL = {"nodes": 3, "slots": 2, "memory": "128MB"}
 
 def pytest_addoption(parser):
     parser.addoption("--quick", action="store_true", help="skip every test that starts a process")
+    parser.addoption("--every-point", metavar="I/N", help="stop the pipeline at each Nth point from the Ith")
     parser.addoption("--no-skips", action="store_true", help="fail every test that lacks a tool or a right")
     parser.addoption("--save-durations", action="store_true", help="record which test files are slowest")
     parser.addoption("--jobs", type=int, help="run each file in a process of its own, so many at a time")

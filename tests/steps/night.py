@@ -60,10 +60,10 @@ class Night:
             (self.folder / f"code/{name}.py").write_text(textwrap.dedent(source))
         return self
 
-    def start(self, *options, arguments=(), stop_at="", meanwhile="", all_points=False):
+    def start(self, *options, arguments=(), stop_at="", meanwhile="", all_points=False, lives_on=False):
         """At `stop_at`, a label or a number, the job's process runs the code `meanwhile` and is killed."""
         variables = {"POINTS": self.folder / "points", "STOP_AT": stop_at, "MEANWHILE": meanwhile}
-        variables |= {"ALL_POINTS": all_points or "", "PYTHONPATH": SITE}
+        variables |= {"ALL_POINTS": all_points or "", "LIVES_ON": lives_on or "", "PYTHONPATH": SITE}
         sent = [f"--env={name}={value}" for name, value in variables.items()]
         words = "submit", f"--key={self.folder}", *sent, *options, "code/night.py", "--", *arguments
         return self._launch("-P", "-m", "drumline", *words)

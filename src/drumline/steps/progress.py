@@ -1,13 +1,6 @@
 """What a submitted job's next process does, given the job's log. Pure.
 
-| Entry | It means |
-|---|---|
-| `program` | The program has begun |
-| `steps` | It has stored its steps. That counts only if its process then ended cleanly |
-| `begun` | A step has begun |
-| `call` | That step's calls are stored. If it `left threads`, that counts only after a clean end |
-| `returned` | A step has its result. It is finished if that process then ended cleanly |
-| `redo` | The named steps count as never begun |
+docs/formats-backup.md says what each entry means.
 """
 
 import shlex

@@ -22,7 +22,8 @@ def come_to(label):
         if os.environ["STOP_AT"] in (str(count), label) and not hit.exists():
             hit.write_text(label)
             exec(os.environ["MEANWHILE"])
-            os.kill(os.getpid(), signal.SIGKILL)
+            if not os.environ["LIVES_ON"]:
+                os.kill(os.getpid(), signal.SIGKILL)
 
 
 def add_points(holder, name, label_of):
