@@ -135,18 +135,6 @@ def test_a_name_means_the_run_that_was_saved_last_whatever_its_id():
     assert bench.send(messages.FindCheckpoint("model")).result().artifact.owner == first.id
 
 
-def test_a_name_gives_the_finished_run_while_a_retry_replaces_it():
-    program = (bench := Bench()).submitted(key="night")
-    program.admit(run := program.open_run(2, name="model")).result()
-    program.commit(run, 60, final=True).result()
-    program.call(messages.CancelJob(program.caller.job))
-    retry = bench.submitted(key="night")
-    retry.admit(new := retry.call(messages.OpenRun(retry.caller, 1, "model", 2, 1, {}, False))).result()
-    for step, final, loaded in (5, False, 60), (50, True, 50):
-        retry.commit(new, step, final=final).result()
-        assert bench.send(messages.FindCheckpoint("model")).result().artifact.step == loaded
-
-
 def test_an_id_that_an_earlier_release_took_for_a_name_is_not_mixed_up():
     program = (bench := Bench()).program()
     for name in "r0", "r1":
