@@ -83,6 +83,9 @@ class Load:
             if way != "kill":
                 self._complain(f"{way} {work} hung: {error.stderr}")
             return
+        if job.returncode and "the program began and did not finish" in job.stdout:
+            self.counts["lost outside a step"] += 1
+            return
         if job.returncode:
             return self._complain(f"{way} {work} failed: {(job.stdout + job.stderr)[-3000:]}")
         digest = json.loads(job.stdout[job.stdout.rindex('{"job"') :].partition("\n")[0])["digest"]

@@ -7,7 +7,9 @@ for, began and ended.
 import argparse
 import hashlib
 import json
+import os
 import time
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -33,14 +35,22 @@ def fit(gang: dl.Gang, step_s: float) -> tuple[list[int], str, float]:
     return totals.tolist(), hashlib.sha256(chain).hexdigest()[:16], began
 
 
-def train(size: int, width: int, unit_s: float) -> tuple[str, float]:
-    """`size` steps on `width` workers, on rows that come out of a shuffle."""
+def begin_run(size: int, width: int, unit_s: float, train: Callable = dl.train) -> dl.Result:
+    rows = dl.range(size * width * BATCH_ROWS // EPOCHS, blocks=4)
+    rows = rows.with_columns(key=pl.col("id") % KEYS).repartition(by="key")
+    return train(partial(fit, step_s=unit_s), rows, workers=width)
+
+
+def check_run(size: int, width: int, result: dl.Result) -> tuple[str, float]:
     count = size * width * BATCH_ROWS // EPOCHS
-    rows = dl.range(count, blocks=4).with_columns(key=pl.col("id") % KEYS).repartition(by="key")
-    result = dl.train(partial(fit, step_s=unit_s), rows, workers=width)
     for totals, *_ in result.values:
         assert totals == [EPOCHS * count, EPOCHS * sum(range(count))], totals
     return result.values[0][1], max(began for *_, began in result.values)
+
+
+def train(size: int, width: int, unit_s: float) -> tuple[str, float]:
+    """`size` steps on `width` workers, on rows that come out of a shuffle."""
+    return check_run(size, width, begin_run(size, width, unit_s))
 
 
 def slowly(frame: pl.DataFrame, unit_s: float) -> pl.DataFrame:
@@ -107,5 +117,17 @@ if __name__ == "__main__":
     args = parser.parse_args()
     job = dl.connect().caller.job
     asked = time.time()
-    digest, began = KINDS[args.kind](args.size, args.width, args.unit_s)
-    print(json.dumps({"job": job, "digest": digest, "asked": asked, "began": began, "ended": time.time()}))
+    sizes = args.size, args.width, args.unit_s
+
+    def report(digest: str, began: float | None) -> None:
+        print(
+            json.dumps({"job": job, "digest": digest, "asked": asked, "began": began, "ended": time.time()})
+        )
+
+    if "DRUMLINE_JOB" not in os.environ or args.kind == "failing":  # No step can catch a stored call's error.
+        report(*KINDS[args.kind](*sizes))
+    elif args.kind == "train":
+        dl.step(lambda: begin_run(*sizes, partial(dl.later, dl.train)), repeatable=True, name="run")
+        dl.step(lambda run: report(*check_run(args.size, args.width, run)), repeatable=True, name="check")
+    else:
+        dl.step(lambda: report(*KINDS[args.kind](*sizes)), repeatable=True, name=args.kind)

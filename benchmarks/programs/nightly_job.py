@@ -7,8 +7,10 @@ the run meets every condition: each epoch's rows equal the reference's, the loss
 import argparse
 import hashlib
 import json
+import os
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from threading import main_thread
@@ -158,6 +160,48 @@ def problems(ranks: list[dict], expected: dict, epochs: int, loss: float) -> lis
     return found
 
 
+def rows_for(args: argparse.Namespace) -> dl.Dataset:
+    if args.copies:
+        return rows_of_copies(args.data, args.copies, args.logs)
+    return feature_rows(args.data, dl.read_csv(args.logs, schema=f.LOG_SCHEMA) if args.logs else None)
+
+
+def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.train) -> dl.Result:
+    function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then)
+    options = {"replicas": args.replicas} if args.replicas > 1 else {}
+    return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
+
+
+def figures_of(result: dl.Result, epochs: int) -> dict:
+    ranks, last = result.values, result.values[0]["epochs"][epochs - 1]
+    figures = {"started_at": STARTED, "ended_at": time.time()}
+    timed = [rank["times"] for rank in ranks]  # A rank that moved late has few.
+    figures |= {key: np.mean([t[key] for t in timed if key in t]) for key in max(timed, key=len)}
+    figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
+    figures |= {"total_s": figures["ended_at"] - STARTED, "first_step_s": figures["first_step_at"] - STARTED}
+    figures["overall_step_ms"] = (figures["ended_at"] - figures["first_step_at"]) / result.steps * 1e3
+    return figures | {"loss": last["loss"] / last["steps"]}
+
+
+def report(figures: dict, found: list[str]) -> None:
+    print(json.dumps(figures), flush=True)
+    if found:
+        sys.exit("The run does not count: " + "; ".join(found))
+
+
+def declare_steps(args: argparse.Namespace, expected: dict) -> None:
+    """So that the job outlasts the loss of any machine."""
+
+    @dl.step(repeatable=True)
+    def train():
+        return train_on(rows_for(args), args, partial(dl.later, dl.train))
+
+    @dl.step(repeatable=True)
+    def check(train):
+        figures = figures_of(train, args.epochs)
+        report(figures, problems(train.values, expected, args.epochs, figures["loss"]))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
@@ -181,13 +225,12 @@ def main() -> None:
     args = parser.parse_args()
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected, figures, found = json.loads(args.answer or answer.read_text()), {}, []
+    if "DRUMLINE_JOB" in os.environ and args.epochs and not (args.materialize or args.steps or args.timeline):
+        return declare_steps(args, expected)
 
     session = dl.connect()
     connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
-    if args.copies:
-        rows = rows_of_copies(args.data, args.copies, args.logs)
-    else:
-        rows = feature_rows(args.data, dl.read_csv(args.logs, schema=f.LOG_SCHEMA) if args.logs else None)
+    rows = rows_for(args)
     marks = {"connected": connected, "listed": time.time()}
     if args.steps:
         function = partial(first_steps, epochs=args.epochs, steps=args.steps, batch_size=args.batch)
@@ -200,31 +243,15 @@ def main() -> None:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
     if args.epochs:
-        function = partial(
-            fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then
-        )
-        options = {"replicas": args.replicas} if args.replicas > 1 else {}
-        result = dl.train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
-    figures |= {"started_at": STARTED, "ended_at": time.time()}
-    if args.epochs:
-        ranks, last = result.values, result.values[0]["epochs"][args.epochs - 1]
-        timed = [rank["times"] for rank in ranks]  # A rank that moved late has few.
-        figures |= {key: np.mean([t[key] for t in timed if key in t]) for key in max(timed, key=len)}
-        figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
-        figures |= {
-            "total_s": figures["ended_at"] - STARTED,
-            "first_step_s": figures["first_step_at"] - STARTED,
-        }
-        figures["overall_step_ms"] = (figures["ended_at"] - figures["first_step_at"]) / result.steps * 1e3
-        figures["loss"] = last["loss"] / last["steps"]
-        found = problems(ranks, expected, args.epochs, figures["loss"])
-    elif (count := rows.count()) != expected["rows"]:
-        found = [f"{count} rows, not {expected['rows']}"]
+        figures |= figures_of(result := train_on(rows, args), args.epochs)
+        found = problems(result.values, expected, args.epochs, figures["loss"])
+    else:
+        figures |= {"started_at": STARTED, "ended_at": time.time()}
+        if (count := rows.count()) != expected["rows"]:
+            found = [f"{count} rows, not {expected['rows']}"]
     if timeline:
         timeline.report(marks | {name[:-3]: at for name, at in figures.items() if name.endswith("_at")})
-    print(json.dumps(figures), flush=True)
-    if found:
-        sys.exit("The run does not count: " + "; ".join(found))
+    report(figures, found)
 
 
 if __name__ == "__main__":

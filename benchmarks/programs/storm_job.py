@@ -49,15 +49,21 @@ def main() -> None:
     expected = json.loads(Path(args.data, "reference.json").read_text())
     epochs = max(2, round(args.train_s / STEP_S * WORKERS * BATCH / expected["rows"]))
 
-    dl.connect()
-    logs = dl.read_csv(f"{args.data}/logs/*.csv", schema=f.LOG_SCHEMA).filter(f.IS_ARRIVAL)
-    logs = logs.map_batches(partial(work, row_s=args.scan_s / expected["rows"]), schema=f.LOG_SCHEMA)
-    result = dl.train(
-        partial(fit, epochs=epochs), feature_rows(args.data, logs), workers=WORKERS, name="night"
-    )
-    first, last = result.values[0], result.values[0]["epochs"][-1]
-    print(json.dumps({"weights": first["weights"], "steps": result.steps, "generations": result.generations}))
-    sys.exit("; ".join(problems(result.values, expected, epochs, last["loss"] / last["steps"])) or None)
+    @dl.step(repeatable=True)
+    def train():
+        logs = dl.read_csv(f"{args.data}/logs/*.csv", schema=f.LOG_SCHEMA).filter(f.IS_ARRIVAL)
+        logs = logs.map_batches(partial(work, row_s=args.scan_s / expected["rows"]), schema=f.LOG_SCHEMA)
+        rows = feature_rows(args.data, logs)
+        return dl.later(dl.train, partial(fit, epochs=epochs), rows, workers=WORKERS, name="night")
+
+    @dl.step(repeatable=True)
+    def check(train):
+        first, last = train.values[0], train.values[0]["epochs"][-1]
+        print(
+            json.dumps({"weights": first["weights"], "steps": train.steps, "generations": train.generations})
+        )
+        if found := problems(train.values, expected, epochs, last["loss"] / last["steps"]):
+            sys.exit("; ".join(found))
 
 
 if __name__ == "__main__":

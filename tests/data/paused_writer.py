@@ -18,19 +18,28 @@ from drumline.data.io.destination import Destination
 
 note, folder, operation, options = pathlib.Path(sys.argv[1]), *sys.argv[2:]
 options = {"overwrite": True, "storage_options": json.loads(options)}
-perform = getattr(Destination, operation)
 
-def stop_first(*arguments, **keywords):
-    if not note.exists():
-        note.write_text(str(os.getpid()))
-        while not note.with_name("woken").exists():
-            time.sleep(0.01)
-    return perform(*arguments, **keywords)
+def stop_first(perform):
+    def stopping(*arguments, **keywords):
+        if not note.exists():
+            note.write_text(str(os.getpid()))
+            while not note.with_name("woken").exists():
+                time.sleep(0.01)
+        return perform(*arguments, **keywords)
 
-setattr(Destination, operation, stop_first)
-dl.connect()
-dl.range(100, 4).write_parquet(folder, **options)
-dl.range(60, 3).select(pl.col("id") + 100).write_parquet(folder, **options)
+    return stopping
+
+def write(rows):
+    return dl.later(rows.write_parquet, folder, **options)
+
+@dl.step(repeatable=True)
+def first():
+    setattr(Destination, operation, stop_first(getattr(Destination, operation)))
+    return write(dl.range(100, 4))
+
+@dl.step(repeatable=True)
+def second():
+    return write(dl.range(60, 3).select(pl.col("id") + 100))
 """
 
 

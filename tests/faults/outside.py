@@ -60,14 +60,18 @@ def steps_on(disks, runs, at_least):
     return steps
 
 
-def descendants(pid):
-    """Of every thread, in the order of their pids."""
+def children(pid):
+    """Of every thread."""
     found = []
     with contextlib.suppress(*_VANISHED):
         for thread in os.listdir(f"/proc/{pid}/task"):
-            for child in map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split()):
-                found += [child, *descendants(child)]
-    return sorted(found)
+            found += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
+    return found
+
+
+def descendants(pid):
+    """In the order of their pids."""
+    return sorted(each for child in children(pid) for each in (child, *descendants(child)))
 
 
 def state_of(pid):
@@ -90,6 +94,17 @@ def is_submitted_driver(pid):
     with contextlib.suppress(*_VANISHED):
         return b"DRUMLINE_ATTEMPT=" in Path(f"/proc/{pid}/environ").read_bytes()
     return False
+
+
+def drivers_of(job, node_pid):
+    """The node's children that it has started for that submitted job."""
+    found = []
+    for pid in children(node_pid):
+        with contextlib.suppress(*_VANISHED):
+            variables = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+            if f"DRUMLINE_JOB=j{job}".encode() in variables and is_submitted_driver(pid):
+                found.append(pid)
+    return found
 
 
 def sample(pids, disks, exact_above=0):

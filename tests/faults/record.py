@@ -63,7 +63,7 @@ class Stepped(Entry):
 
 
 class Called(Entry):
-    """A driver is about to call `train`."""
+    """A driver is about to call `train`, or has taken the place of one that stored that call."""
 
     job: int
     pid: int
@@ -156,10 +156,10 @@ class Recorder:
 
 
 class Record:
-    """`record[Began]` is the list of those entries so far, by time."""
+    """`record[Began]` is the list of those entries so far, by time. `writers` is the start of their names."""
 
-    def __init__(self, folder):
-        self.folder = Path(folder)
+    def __init__(self, folder, writers=""):
+        self.folder, self._writers = Path(folder), writers
         self._entries = defaultdict(list)
         self._offsets = defaultdict(int)
 
@@ -170,7 +170,7 @@ class Record:
         """Read what has been added. An entry that is cut short is still being written, or was never true."""
         grown = set()
         for name in os.listdir(self.folder):
-            if name.endswith(".entries"):
+            if name.startswith(self._writers) and name.endswith(".entries"):
                 for entry in self._read_new(name):
                     self._entries[type(entry)].append(entry)
                     grown.add(type(entry))

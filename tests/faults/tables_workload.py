@@ -12,6 +12,8 @@ from drumline.training.checkpoints import assembler
 from tests.faults import workload
 
 ROWS = 100_003
+# So that these small checkpoints are spread like large ones. Whoever goes on with the call imports this.
+assembler.VOLUME_BYTES = 2**19
 
 
 def ids_of(x):
@@ -37,6 +39,5 @@ class ModelWithTables(Model):
 
 
 def main():
-    assembler.VOLUME_BYTES = 2**19  # So that these small checkpoints are spread like large ones.
     fit = partial(workload.fit, model_for=ModelWithTables)
     workload.main(lambda data: feature_rows(data).map_batches(with_ids), fit)

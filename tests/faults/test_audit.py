@@ -77,7 +77,7 @@ def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left
     ],
     ids=["a repeat", "a repeat with no beginning", "a second value", "paused inside the call"],
 )
-def test_the_judge_excuses_only_a_call_of_once_that_began_before_the_record(tmp_path, later, breach):
+def test_the_judge_excuses_only_a_step_that_began_before_the_record(tmp_path, later, breach):
     append(tmp_path, "once", key="key", value="first", at=2)
     append(tmp_path, **later, key="key", value="second", at=4)
     found = breaches(Record(tmp_path), None, [done_once])

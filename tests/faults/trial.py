@@ -26,6 +26,7 @@ SMALL = {"nodes": 4, "slots": 2, "memory": "256MB"}
 RESIZING = {"workers": 7, "min_workers": 2}  # It cannot lose a node and stay whole.
 TABLES = {"workload": "tables_workload"}
 SAMPLE_INTERVAL_S = 0.25
+SUCCESSOR_INTERVAL_S = 0.1
 FINISH_PATIENCE_S = 300
 SHOW_PATIENCE_S = 20
 
@@ -85,7 +86,8 @@ class Trial:
         self._nodes = {node["id"]: node for node in cluster.status()["nodes"]}
         self.disks = {id: Path(node["dir"]) for id, node in self._nodes.items()}
         self._done = threading.Event()
-        self._sampler = threading.Thread(target=self._sample, daemon=True)
+        self._samplers = [threading.Thread(target=self._sample, daemon=True)]
+        self._samplers += [threading.Thread(target=self._note_successors, daemon=True)] * submitted
 
     def __enter__(self):
         return self
@@ -98,7 +100,8 @@ class Trial:
 
     def start(self):
         folder, disks = self.record.folder, json.dumps({id: str(disk) for id, disk in self.disks.items()})
-        self._sampler.start()
+        for sampler in self._samplers:
+            sampler.start()
         self._beside.append(self._start("onlooker", folder, self.name, disks))
         if self._load:
             self._beside.append(self._start("batch_load", folder))
@@ -192,7 +195,22 @@ class Trial:
                 pids = {id: self.cluster.pid(id) for id in self._nodes}
                 self._recorder.add(outside.sample(pids, self.disks, allowed_bytes))
 
+    def _note_successors(self):
+        """One that goes on with a stored call runs none of the program, so only the kernel shows it."""
+        own = Record(self.record.folder, "driver-")
+        recorder = Recorder(self.record.folder, "driver")
+        while not self._done.wait(SUCCESSOR_INTERVAL_S):
+            if not (calls := own.refresh()[Called]):
+                continue
+            job, known = calls[0].job, {called.pid for called in calls}
+            for id in self._nodes:
+                with contextlib.suppress(FileNotFoundError, ValueError):  # A pid file is being written.
+                    for pid in set(outside.drivers_of(job, self.cluster.pid(id))) - known:
+                        recorder.add(Called(job, pid))
+        recorder.close()
+
     def _stop_sampling(self):
         self._done.set()
-        if self._sampler.is_alive():
-            self._sampler.join()
+        for sampler in self._samplers:
+            if sampler.is_alive():
+                sampler.join()

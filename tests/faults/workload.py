@@ -54,9 +54,6 @@ class Start:
 
 
 def fit(gang, job, folder, epochs, holds, attempt_id=None, model_for=None):
-    if "DRUMLINE_TRIAL" in os.environ:  # Its steps are of another run, which saves nothing for this one.
-        (folder := folder / "trials").mkdir(exist_ok=True)
-        holds = ()
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     # A user could not see the generation's random key, which a rank's copies share, or the saved state.
     secret, is_copy = gang._group._listener.key, gang._steps._replicating.handed is not None
@@ -136,26 +133,44 @@ def main(rows=feature_rows, fit=fit):
     parser.add_argument("--resume", action="store_true")
     args = parser.parse_args()
 
-    recorder = Recorder(args.record, "driver")
+    if "DRUMLINE_JOB" in os.environ:
+        return declare_steps(args, rows, partial(fit, attempt_id=uuid.uuid4()))  # As a tracker's id.
     try:
         session = connect_when_up() if args.resume else dl.connect()
-        job = int(session.caller.job.removeprefix("j"))
-        if "DRUMLINE_JOB" in os.environ:  # As a tracker's id.
-            fit = partial(fit, attempt_id=uuid.uuid4())
-        train = partial(
-            dl.train,
-            partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
-            rows(args.data),
-            workers=args.workers,
-            min_workers=args.min_workers,
-            replicas=args.replicas,
-            name=args.name,
-            checkpoint_every=args.checkpoint_every,
-        )
-        recorder.add(Called(job, os.getpid()))
+        train = about_to_train(dl.train, session, args, rows, fit)
         result = resume_or_begin(train) if args.resume else train()
     except dl.Error as error:
-        recorder.add(Failed("driver", f"{type(error).__name__}: {error}"))
+        Recorder(args.record, "driver").add(Failed("driver", f"{type(error).__name__}: {error}"))
         raise
+    note_result(args.record, result)
+
+
+def declare_steps(args, rows, fit):
+    @dl.step(repeatable=True)
+    def train():
+        return about_to_train(partial(dl.later, dl.train), dl.connect(), args, rows, fit)()
+
+    @dl.step(repeatable=True)
+    def report(train):
+        note_result(args.record, train)
+
+
+def about_to_train(train, session, args, rows, fit):
+    job = int(session.caller.job.removeprefix("j"))
+    call = partial(
+        train,
+        partial(fit, job=job, folder=args.record, epochs=args.epochs, holds=set(args.hold)),
+        rows(args.data),
+        workers=args.workers,
+        min_workers=args.min_workers,
+        replicas=args.replicas,
+        name=args.name,
+        checkpoint_every=args.checkpoint_every,
+    )
+    Recorder(args.record, "driver").add(Called(job, os.getpid()))
+    return call
+
+
+def note_result(folder, result):
     states, losses = zip(*result.values, strict=True)
-    recorder.add(Trained(list(states), losses[0], result.steps, result.generations))
+    Recorder(folder, "driver").add(Trained(list(states), losses[0], result.steps, result.generations))

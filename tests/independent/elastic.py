@@ -4,7 +4,7 @@ import argparse
 import time
 
 import numpy as np
-from program import connect, note
+from program import connect, note, train_and_report
 from trainers import EPOCHS, FEATURES, ROWS, note_result, outcome, table
 
 import drumline as dl
@@ -59,7 +59,16 @@ changed = (
     if options.resume
     else []
 )
-result = dl.train(fit, table(), name=options.run, resume=options.resume, changed=changed, **sizes)
-state = dl.load_checkpoint(options.run).state
-error = float(np.abs(state["weights"] - replay(state["step_of_row"])).max())
-note_result(options.record, "elastic", options.run, result, error=error, **sizes)
+
+
+def begin(train):
+    return train(fit, table(), name=options.run, resume=options.resume, changed=changed, **sizes)
+
+
+def report(result):
+    state = dl.load_checkpoint(options.run).state
+    error = float(np.abs(state["weights"] - replay(state["step_of_row"])).max())
+    note_result(options.record, "elastic", options.run, result, error=error, **sizes)
+
+
+train_and_report("train", begin, report)

@@ -45,6 +45,14 @@ def connect():
         time.sleep(1)
 
 
+def train_and_report(name, begin, report):
+    """`begin(train)` returns a call of `train`, whose result `report` gets. Submitted, each is a step."""
+    if "DRUMLINE_JOB" not in os.environ:
+        return report(begin(dl.train))
+    dl.step(lambda: begin(functools.partial(dl.later, dl.train)), repeatable=True, name=name)
+    dl.step(lambda done: report(done[name]), repeatable=True, name=f"report {name}")
+
+
 def note_second_passes(record, load):
     """This shows that the load has shuffles of two passes, and judges no answer."""
     second_pass = ShufflePlanner._second_pass
@@ -113,6 +121,26 @@ def fit(options, run, gang):
     return {"trail": trail, "ended_epochs": ended_epochs, "state": digest(weights)}
 
 
+def begin(options, run, train):
+    note_second_passes(options.record, lambda: "training")
+    note(options.record, "train", run=run, resume=options.resume)
+    return train(
+        functools.partial(fit, options, run),
+        training_rows(),
+        workers=WORKERS,
+        name=run,
+        seed=7,
+        resume=options.resume,
+        changed=["generation", "stall_at"],
+        checkpoint_every=options.every,
+    )
+
+
+def report(options, run, result):
+    outcome = {"values": result.values, "steps": result.steps, "generations": result.generations}
+    note(options.record, "result", run=run, **outcome)
+
+
 def main():
     parser = argparse.ArgumentParser()
     parser.add_argument("record")
@@ -121,22 +149,9 @@ def main():
     parser.add_argument("--every", type=int)
     parser.add_argument("--stall-at", type=int, help="a step at which to wait to be killed")
     options = parser.parse_args()
-    note_second_passes(options.record, lambda: "training")
     connect()
     for run in options.runs:
-        note(options.record, "train", run=run, resume=options.resume)
-        result = dl.train(
-            functools.partial(fit, options, run),
-            training_rows(),
-            workers=WORKERS,
-            name=run,
-            seed=7,
-            resume=options.resume,
-            changed=["generation", "stall_at"],
-            checkpoint_every=options.every,
-        )
-        outcome = {"values": result.values, "steps": result.steps, "generations": result.generations}
-        note(options.record, "result", run=run, **outcome)
+        train_and_report(run, functools.partial(begin, options, run), functools.partial(report, options, run))
 
 
 if __name__ == "__main__":

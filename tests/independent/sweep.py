@@ -5,12 +5,10 @@ It updates a table in place, sweeps over learning rates, improves an earlier mod
 
 import argparse
 import functools
-import json
 import os
 import signal
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -61,7 +59,11 @@ def kill_me_in(part, name):
 
 
 def fit_with(rate, name=None):
-    return dl.train(lambda gang: quick(gang, rate), table(), workers=2, name=name)
+    return dl.later(dl.train, lambda gang: quick(gang, rate), table(), workers=2, name=name)
+
+
+def step(name, fn, *arguments):
+    dl.step(functools.partial(fn, *arguments), repeatable=True, name=name)
 
 
 def rows_seen(gang):
@@ -78,119 +80,122 @@ def total(gang):
     return sum(int(batch["id"].sum()) for epoch in gang.epochs(1) for batch in epoch.batches(50))
 
 
+def write_day(day, folder):
+    return dl.later(dl.range(100).select(pl.col("id") * day).write_parquet, folder, overwrite=True)
+
+
 def day_by_day(folder):
-    """Two loops that use one staging folder for every day. The second skips the days that it has done."""
-    totals = []
+    """Two loops that use one staging folder for every day."""
     for day in 1, 2, 3:
-        dl.range(100).select(pl.col("id") * day).write_parquet(folder / "read", overwrite=True)
-        totals.append(pl.read_parquet(folder / "read" / "*.parquet")["id"].sum())
+        step(f"write {day}", write_day, day, folder / "read")
+        step(f"read {day}", lambda: pl.read_parquet(folder / "read" / "*.parquet")["id"].sum())
     for day in 1, 2, 3:
-        if not (done := folder / f"day{day}").exists():
-            dl.range(100).select(pl.col("id") * day).write_parquet(folder / "stage", overwrite=True)
-            result = dl.train(total, dl.read_parquet(folder / "stage"), workers=1)
-            (folder / "draft").write_text(str(result.values[0]))
-            (folder / "draft").rename(done)
-        totals.append(int(done.read_text()))
+        step(f"stage {day}", write_day, day, folder / "stage")
+        step(f"total {day}", lambda: dl.later(dl.train, total, dl.read_parquet(folder / "stage"), workers=1))
         if day == 2:
-            die_once()
-    note(record, "days", run=run, totals=totals)
+            step("die", die_once)
+
+    @dl.step(repeatable=True)
+    def days(done):
+        totals = [done[f"read {day}"] for day in (1, 2, 3)]
+        note(record, "days", run=run, totals=totals + [done[f"total {day}"].values[0] for day in (1, 2, 3)])
 
 
-def compare_regions(folder):
-    """Trains a model for each region that has none, and then loads them all."""
+def compare_regions():
+    """Trains a model for each region, and then loads them all."""
     for region in REGIONS:
-        if not (done := folder / region).exists():
-            fit_with(RATES[0], f"{run}-{region}")
-            done.touch()
-            die_once(region)
-    note(
-        record, "regions", run=run, outcomes=[dl.load_checkpoint(f"{run}-{each}").outcome for each in REGIONS]
-    )
+        step(region, fit_with, RATES[0], f"{run}-{region}")
+        step(f"die after {region}", die_once, region)
+
+    @dl.step(repeatable=True)
+    def regions():
+        outcomes = [dl.load_checkpoint(f"{run}-{each}").outcome for each in REGIONS]
+        note(record, "regions", run=run, outcomes=outcomes)
+
+
+def rewrite(folder, column):
+    return dl.later(dl.read_parquet(folder).with_columns(column).write_parquet, folder, overwrite=True)
 
 
 def double_daily(folder):
-    """Three loops that each double a table in place on three days, and skip the days that they have done."""
-    progress = folder / "doubled"
+    """Doubles a table in place on nine days."""
+    step("doubling", lambda: dl.later(dl.range(100).write_parquet, folder))
+    for day in range(1, 10):
+        step(f"double {day}", rewrite, folder, pl.col("id") * 2)
+        if day % 3 == 1:
+            step(f"die after {day}", die_once, f"day{day}")
 
-    def done():
-        return json.loads(progress.read_text()) if progress.exists() else {"days": 0}
+    @dl.step(repeatable=True)
+    def doubled():
+        note(record, "doubled", run=run, total=pl.read_parquet(folder / "*.parquet")["id"].sum())
 
-    def double(days):
-        table = dl.read_parquet(folder / "doubling").with_columns(pl.col("id") * 2)
-        dl.once(f"double {days}", lambda: table.write_parquet(folder / "doubling", overwrite=True))
-        (folder / "draft").write_text(json.dumps({"days": days}))
-        (folder / "draft").rename(progress)
-        if days % 3 == 1:
-            die_once(f"day{days}")
 
-    def by_target():
-        for day in 1, 2, 3:
-            if day > done()["days"]:
-                double(day)
-
-    def by_counter():
-        day = done()["days"]
-        while day < 6:
-            day += 1
-            double(day)
-
-    def by_dict():
-        state = done()
-        while state["days"] < 9:
-            state["days"] += 1
-            double(state["days"])
-
-    dl.range(100).write_parquet(folder / "doubling")
-    by_target()
-    by_counter()
-    by_dict()
-    note(record, "doubled", run=run, total=pl.read_parquet(folder / "doubling" / "*.parquet")["id"].sum())
+def try_rate(rate):
+    if rate == RATES[1]:
+        kill_me_in("sweep", f"{run}-{rate}")
+    return fit_with(rate, f"{run}-{rate}")
 
 
 connect()
 note(record, "attempt", run=run)
 if options.shared:
     folder = options.shared / run
-    dl.range(5000, blocks=5).with_columns(nights=0).write_parquet(folder / "ledger")
+    ledger = folder / "ledger"
+    step("ledger", lambda: dl.later(dl.range(5000, blocks=5).with_columns(nights=0).write_parquet, ledger))
     for night in range(2):
-        ledger = dl.read_parquet(folder / "ledger").with_columns(pl.col("nights") + 1)
-        dl.once(f"night {night}", functools.partial(ledger.write_parquet, folder / "ledger", overwrite=True))
+        step(f"night {night}", rewrite, ledger, pl.col("nights") + 1)
     if options.die_in == "days":
         day_by_day(folder)
     if options.die_in == "in place":
-        double_daily(folder)
+        double_daily(folder / "doubling")
     if options.die_in == "regions":
-        compare_regions(folder)
+        compare_regions()
 
-kill_me_in("sweep", f"{run}-{RATES[1]}")
 for rate in RATES:
-    note_result(record, f"rate {rate}", f"{run}-{rate}", fit_with(rate, f"{run}-{rate}"))
-with ThreadPoolExecutor(2) as threads:  # These have no name, and differ only in a variable that `fn` uses.
-    for rate, result in zip(RATES[:2], threads.map(fit_with, RATES[:2]), strict=True):
-        note_result(record, f"rate {rate}", f"{run}-unnamed", result)
-
+    step(f"rate {rate}", try_rate, rate)
 model = f"{run}-{RATES[0]}"
-yesterday = dl.load_checkpoint(model).state["weights"]
-kill_me_in("warm start", model)
-warm = dl.train(lambda gang: quick(gang, start=yesterday), table(), workers=2, name=model)
-note_result(record, "warm start", model, warm)
 
-larger = dl.train(quick, table(), workers=3, init_from=f"{run}-{RATES[2]}")
-note_result(record, "init_from", f"{run}-unnamed", larger)
 
-cutoff = datetime.now() - timedelta(minutes=1)
-note(record, "cutoff", run=run, first_row=(cutoff - began + timedelta(minutes=1)) // TICK + 1)
-events = dl.range(RECENT_ROWS, blocks=4).with_columns(at=began - timedelta(minutes=1) + pl.col("id") * TICK)
-kill_me_in("recent", f"{run}-recent")
-recent = dl.train(rows_seen, events.filter(pl.col("at") > cutoff), workers=2, name=f"{run}-recent")
-note(record, "recent", run=run, epochs=recent.values[0], rows=RECENT_ROWS)
+@dl.step(repeatable=True)
+def unnamed():
+    """These have no name, and differ only in a variable that `fn` uses."""
+    return {str(rate): fit_with(rate) for rate in RATES[:2]}
 
-if options.shared:
-    written = pl.read_parquet(folder / "ledger" / "*.parquet").sort("id")
-    note(
-        record,
-        "ledger",
-        run=run,
-        ids=written["id"].to_list() == list(range(5000)),
-        nights=written["nights"].unique().to_list(),
+
+@dl.step(repeatable=True)
+def warm():
+    yesterday = dl.load_checkpoint(model).state["weights"]
+    kill_me_in("warm start", model)
+    return dl.later(dl.train, lambda gang: quick(gang, start=yesterday), table(), workers=2, name=model)
+
+
+@dl.step(repeatable=True)
+def larger():
+    return dl.later(dl.train, quick, table(), workers=3, init_from=f"{run}-{RATES[2]}")
+
+
+@dl.step(repeatable=True)
+def recent():
+    cutoff = datetime.now() - timedelta(minutes=1)
+    note(record, "cutoff", run=run, first_row=(cutoff - began + timedelta(minutes=1)) // TICK + 1)
+    events = dl.range(RECENT_ROWS, blocks=4)
+    events = events.with_columns(at=began - timedelta(minutes=1) + pl.col("id") * TICK)
+    kill_me_in("recent", f"{run}-recent")
+    return dl.later(
+        dl.train, rows_seen, events.filter(pl.col("at") > cutoff), workers=2, name=f"{run}-recent"
     )
+
+
+@dl.step(repeatable=True)
+def report(done, unnamed, warm, larger, recent):
+    for rate in RATES:
+        note_result(record, f"rate {rate}", f"{run}-{rate}", done[f"rate {rate}"])
+    for rate, result in unnamed.items():
+        note_result(record, f"rate {rate}", f"{run}-unnamed", result)
+    note_result(record, "warm start", model, warm)
+    note_result(record, "init_from", f"{run}-unnamed", larger)
+    note(record, "recent", run=run, epochs=recent.values[0], rows=RECENT_ROWS)
+    if options.shared:
+        written = pl.read_parquet(ledger / "*.parquet").sort("id")
+        has_all, nights = written["id"].to_list() == list(range(5000)), written["nights"].unique().to_list()
+        note(record, "ledger", run=run, ids=has_all, nights=nights)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-from program import connect, digest, note
+from program import connect, digest, note, train_and_report
 
 import drumline as dl
 
@@ -265,12 +265,12 @@ def lightgbm(gang):
 
 
 def on_table(fn, **options):
-    return lambda name: dl.train(fn, table(), name=name, **{"workers": 3} | options)
+    return lambda name, train: train(fn, table(), name=name, **{"workers": 3} | options)
 
 
 TRAINERS = {
-    "untracked": lambda name: dl.train(untracked, table(), validation=table(500), workers=3, name=name),
-    "compressed": lambda name: dl.train(
+    "untracked": lambda name, train: train(untracked, table(), validation=table(500), workers=3, name=name),
+    "compressed": lambda name, train: train(
         compressed, dl.range(WIDE_ROWS, blocks=16).map_batches(widen), workers=3, name=name
     ),
     "frames": on_table(frames),
@@ -293,4 +293,5 @@ if __name__ == "__main__":
     record, run, trainer = sys.argv[1:]
     connect()
     note(record, "attempt", run=run)
-    note_result(record, trainer, run, TRAINERS[trainer](run))
+    report = functools.partial(note_result, record, trainer, run)
+    train_and_report("train", functools.partial(TRAINERS[trainer], run), report)

@@ -17,6 +17,8 @@ from tests.independent.program import digest, note
 
 PATIENCE = 240  # Seconds after which a program counts as hung.
 DRUMLINE = [sys.executable, "-m", "drumline"]
+# Such a job has run no step, and these programs do nothing else. So its user submits it again.
+LOST_AT_ITS_TOP = "the program began and did not finish"
 _turns = itertools.count()
 
 
@@ -113,8 +115,13 @@ class Workload:
         process = self.start(name, "-m", "drumline", "submit", *words)
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(PATIENCE)
+        output = (log := self.record / f"{name}.log").read_text()
+        if process.returncode == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in output:
+            log.unlink()
+            note(self.record, "lost at its top", name=name)
+            return self.submit(name, *words)
         # A cluster that is down may refuse a new job. One that it did start must still give results.
-        if not re.match("error: the cluster at .* is down", (self.record / f"{name}.log").read_text()):
+        if not re.match("error: the cluster at .* is down", output):
             self.finish(name, process, patience=0)
 
     def kill_and_resume(self):

@@ -148,7 +148,7 @@ print(dl.train(fit, dl.range(50), changed=["RATE"], **options).values[0])
     assert "than before it was resumed" in resumed.stderr
 
 
-def test_a_program_that_starts_again_is_checked(cluster):
+def test_a_run_that_outlasts_its_program_is_checked(cluster):
     program = """
 import os, signal, sys, threading, time
 import numpy as np
@@ -172,14 +172,10 @@ def lose_machine_once_stored():
     os.killpg(0, signal.SIGKILL)
 
 dl.connect()
-if os.environ["DRUMLINE_ATTEMPT"] == "0":
-    threading.Thread(target=lose_machine_once_stored).start()
-try:
-    dl.train(fit, dl.range(100), workers=1, name="hidden", checkpoint_every=4)
-except dl.GangFailedError as error:
-    print(error)
+threading.Thread(target=lose_machine_once_stored).start()
+dl.train(fit, dl.range(100), workers=1, name="hidden", checkpoint_every=4)
 """
-    assert "step 4 ran again" in cluster.cli("submit", cluster.write(program)).stdout
+    assert "step 4 ran again" in cluster.cli("submit", cluster.write(program), check=False).stdout
     assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
 
 

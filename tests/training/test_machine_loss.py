@@ -15,8 +15,9 @@ from tests.support.waiting import wait_for
 from tests.training.programs import REPOSITORY
 
 # With an argument, rank 0 stops at step 25 until that file exists, so that a fault lands mid-run.
-PROGRAM = f"""
+FUNCTIONS = f"""
     import json, os, sys, time
+    from functools import partial
     sys.path.insert(0, {REPOSITORY!r})
     import drumline as dl
     from tests.training.programs import order_sensitive
@@ -29,11 +30,14 @@ PROGRAM = f"""
             while not os.path.exists(gate[0]):
                 time.sleep(0.02)
 
-    result = dl.train(
-        order_sensitive(3, at_step=hold), dl.range(800, blocks=12), workers=4, name="run", checkpoint_every=10
-    )
-    print(json.dumps(dict(values=result.values, steps=result.steps, generations=result.generations)))
+    def train(call):
+        fit, rows = order_sensitive(3, at_step=hold), dl.range(800, blocks=12)
+        return call(fit, rows, workers=4, name="run", checkpoint_every=10)
+
+    def report(result):
+        print(json.dumps(dict(values=result.values, steps=result.steps, generations=result.generations)))
 """
+PROGRAM = f"{FUNCTIONS}\n    report(train(dl.train))\n"
 
 
 def result_of(program):
@@ -156,15 +160,21 @@ def test_with_no_copy_in_reach_the_run_waits_and_then_fails(make_cluster, clean,
 
 
 def test_a_successor_driver_continues_the_run_and_repeats_no_ended_one(cluster, clean):
-    first_run = f"""
+    steps = f"""
     def note(gang):
         with open({str(cluster.work / "calls")!r}, "a") as file:
             file.write("called\\n")
         return "kept"
 
-    assert dl.train(note, workers=1).values == ["kept"]
-    gate = """
-    script = cluster.write(PROGRAM.replace("gate = ", first_run))
+    dl.step(lambda: dl.later(dl.train, note, workers=1), repeatable=True, name="first")
+    dl.step(lambda: train(partial(dl.later, dl.train)), repeatable=True, name="result")
+
+    @dl.step(repeatable=True)
+    def check(first, result):
+        assert first.values == ["kept"]
+        report(result)
+"""
+    script = cluster.write(FUNCTIONS + steps)
     program = cluster.start_cli("submit", script, "--", gate := cluster.work / "go")
     program.wait_for_output("holding")
     held_gang(cluster)

@@ -23,8 +23,14 @@ def lose():
         time.sleep(0.02)
     os.kill(int(pid), signal.SIGKILL) if sys.argv[2] == "member" else lose_machine()
 
-threading.Thread(target=lose, daemon=True).start()
-assert dl.train(fit, dl.range(120), workers=1, name="run", checkpoint_every=4).values == [14]
+@step
+def run():
+    threading.Thread(target=lose, daemon=True).start()
+    return dl.later(dl.train, fit, dl.range(120), workers=1, name="run", checkpoint_every=4)
+
+@step
+def check(run):
+    assert run.values == [14]
 """
 LOOPS = {
     "sqlite": (

@@ -6,6 +6,10 @@ import signal
 import polars as pl
 import pytest
 
+import drumline as dl
+from drumline.data.logical.pinning import pin
+from drumline.data.planner import record
+from drumline.data.resuming import has_other_origin
 from tests.support.waiting import wait_for
 
 PROGRAM = """
@@ -132,7 +136,7 @@ time.sleep(600)
     until_ended(cluster)
 
 
-def test_a_task_that_runs_again_can_resume_its_run(cluster):
+def test_a_program_can_resume_the_run_of_a_task_that_was_lost(cluster):
     program = """
 @dl.remote
 def trial():
@@ -142,9 +146,20 @@ def trial():
         file.write(str(os.getpid()))
     return train(resume=is_retry)
 
-print(dl.get(trial.remote()))
+try:
+    dl.get(trial.remote())
+except dl.WorkerCrashedError:  # A task that has begun a run is never run again unasked.
+    print(dl.get(trial.remote()))
 """
     running = cluster.start(HELD + program)
     until_saved(cluster)
     os.kill(int((cluster.work / "pid").read_text()), signal.SIGKILL)
     assert running.wait().stdout == "6\n"
+
+
+def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
+    pl.DataFrame({"id": [1]}).write_parquet(path := tmp_path / "rows.parquet")
+    plan, was = dl.read_parquet(path).plan, path.stat()
+    saved = record.encode_blob(4, [], record.QueryRecord(4, pins=list(pin(plan).pins.values())))
+    pl.DataFrame({"id": [2]}).write_parquet(path), os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
+    assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True)

@@ -3,9 +3,8 @@
 import pytest
 
 from drumline.runtime.nodes.health import ABSENCE_MEMORY_S, NodeHealth
-from tests.data.engine.test_recovery import go, start
+from tests.data.engine.test_recovery import TRAINED, go, scans, start, submit_as_steps
 from tests.support.waiting import wait_for
-from tests.training.restarting import answer_of
 
 
 def test_only_losses_that_follow_each_other_closely_are_churn():
@@ -50,17 +49,42 @@ def test_a_further_loss_makes_no_map_again_and_the_copies_go_with_their_query(ma
     cluster.wait_for_status(lambda status: sum(node["store_bytes"] for node in status["nodes"]) < 100_000)
 
 
-def test_a_program_that_starts_again_finds_the_second_copies_too(make_cluster):
-    program = """
+def test_the_successor_of_a_driver_finds_the_second_copies_too(make_cluster):
+    body = """
+import threading
+from drumline.data.scheduler.executors import engine_of
+
 session = dl.connect()
-session.health.is_churning = lambda now: not again
-stage = (rows := dl.range(60_000, 12).with_columns(x=c("id").hash()).materialize()).plan.result.stored.stage
-while not again and len(stage.seconds) < len(stage.needs):
-    time.sleep(0.02)
-again or os.kill(os.getpid(), signal.SIGKILL)
-answer(len(stage.needs) - len(stage.seconds))
+
+async def are_copied():
+    stages = engine_of(session)._stages.values()
+    return any(len(stage.seconds) == len(stage.needs) for stage in stages if "scanned" in stage.name)
+
+def die_once_copied():
+    while not session.run(are_copied()):
+        time.sleep(0.02)
+    (HERE / "died").touch(), os.kill(os.getpid(), signal.SIGKILL)
+
+def held(frame):
+    wait_for_fault()
+    return frame
+
+session.health.is_churning = lambda now: True
+threading.Thread(target=die_once_copied, daemon=True).start()
+schema = {"id": pl.Int64, "k": pl.Int64, "f": pl.Float64}
+rows = dl.range(600_000, 48).map_batches(scanned, schema=schema).repartition(12, by="k")
+rows = rows.map_batches(held, schema=schema)
 """
-    assert answer_of(make_cluster(nodes=3, slots=2, zones=3), program) == [0]
+    cluster = make_cluster(nodes=4, slots=2, zones=4)
+    running = submit_as_steps(cluster, TRAINED, body, "assert found['id'].sum() == sum(range(600_000))")
+    wait_for((cluster.work / "died").exists, "the first driver's end")
+    wait_for(lambda: "ready" in running.stdout.partition("goes on with")[2], "its successor's reducers")
+    status, before = cluster.status(), scans(cluster)
+    others = [node for node in status["nodes"] if node["id"] != status["jobs"][0]["node"]]
+    cluster.kill(max(others, key=lambda node: node["store_bytes"])["id"])
+    go(cluster)
+    running.wait()
+    assert scans(cluster) == before
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no task goes on from where it was lost")

@@ -6,16 +6,16 @@ import pytest
 
 from tests.data.engine.fleet import MERGED, Fleet
 from tests.data.engine.test_recovery import (
-    COLLECTED,
     PRELUDE,
     TRAINED,
     go,
     most_redone,
     scans,
     scans_by_node,
+    submit_as_steps,
     usual_node,
 )
-from tests.data.engine.test_shuffles import scans_when_held
+from tests.data.engine.test_shuffles import COLLECT_AFTER_A_SPLIT, job_with_a_split, scans_when_held
 from tests.support.waiting import wait_for
 
 
@@ -54,14 +54,15 @@ def test_a_loss_after_the_second_pass_has_gone_splits_only_a_few_buckets_again()
 
 MAPS = 48
 RACED = MAPS / 8  # Slow tasks may run twice.
-SHUFFLE = f"""
+SMALL_SIZES = """
 from drumline.data.planner import sizes
 
 # Only the driver's sizes shrink, so that small data is planned as large data is.
 sizes.FRAME_BYTES, sizes.BLOCK_BYTES = 2**15, 2**14
 sizes.bucket_count, sizes.partition_bytes = lambda *_: 12, lambda *_: 2**16
 sizes.second_pass_bytes = lambda size: size // 40
-
+"""
+SHUFFLE = f"""
 def reducer(frame):
     with open(HERE / "reduced", "a") as log:
         log.write("x")
@@ -72,21 +73,20 @@ def reducer(frame):
     assert frame.select((c("id").diff() > 0).over("k").all()).item(), "a key is not in map order"
     return frame.group_by("k", maintain_order=True).agg(c("id").sum())
 
-count = {MAPS} * 5000
-sums = dl.range(count, {MAPS}).map_batches(scanned).repartition(by="k").map_batches(reducer)
-expected = pl.select(id=pl.int_range(count)).group_by(k=c("id") % 5000).agg(c("id").sum())
+rows = dl.range({MAPS} * 5000, {MAPS}).map_batches(scanned).repartition(by="k").map_batches(reducer)
 """
-CHECK = """
-assert_frame_equal(collect(sums), expected, check_row_order=False)
-assert any("split buckets" in stage.name for stage in session.progress.stages)
+CHECK = f"""
+expected = pl.select(id=pl.int_range({MAPS} * 5000)).group_by(k=c("id") % 5000).agg(c("id").sum())
+assert_frame_equal(found, expected, check_row_order=False)
 """
-STORED = "sums = sums.repartition(3)\n"  # The reducers' stage is then not the gang's own.
+STORED = "rows = rows.repartition(3)\n"  # The reducers' stage is then not the gang's own.
 
 
 @pytest.mark.parametrize("fault", ["wipe", "pause"])
 def test_a_node_lost_between_buckets_costs_only_its_own_maps(make_cluster, fault):
     cluster = make_cluster(nodes=4, slots=1)
-    program = cluster.start(PRELUDE + COLLECTED + SHUFFLE + STORED + CHECK, cluster.work, "hold")
+    source = PRELUDE + SMALL_SIZES + SHUFFLE + STORED + COLLECT_AFTER_A_SPLIT + CHECK
+    program = cluster.start(source, cluster.work, "hold")
     before = scans_when_held(cluster)
     own = scans_by_node(cluster)[node := usual_node(cluster)]
     getattr(cluster, fault)(node)
@@ -98,10 +98,9 @@ def test_a_node_lost_between_buckets_costs_only_its_own_maps(make_cluster, fault
 @pytest.mark.parametrize("after", ["", STORED], ids=["for the gang", "stored"])
 def test_a_successor_goes_on_with_the_buckets_that_are_left(make_cluster, after):
     cluster = make_cluster(nodes=4, slots=1)
-    path = cluster.write(PRELUDE + TRAINED + SHUFFLE + after + CHECK)
-    submit = cluster.start_cli("submit", path, "--", cluster.work, "hold")
+    submit = submit_as_steps(cluster, TRAINED, SHUFFLE + after, CHECK, "hold", in_drivers=SMALL_SIZES)
     before = scans_when_held(cluster)
-    [job] = cluster.status()["jobs"]
+    job = job_with_a_split(cluster)
     most = most_redone(cluster, job["node"], MAPS)
     cluster.wipe(job["node"])
     go(cluster)
@@ -110,7 +109,7 @@ def test_a_successor_goes_on_with_the_buckets_that_are_left(make_cluster, after)
 
 
 KEPT = """
-stored = sums.materialize()
+stored = rows.materialize()
 before = signature(stored.collect())
 wait_for_fault()
 assert signature(stored.collect()) == before
@@ -119,7 +118,7 @@ assert signature(stored.collect()) == before
 
 def test_only_the_first_pass_stays_and_lost_blocks_come_back_the_same(make_cluster):
     cluster = make_cluster(nodes=4, slots=1)
-    program = cluster.start(PRELUDE + SHUFFLE + KEPT, cluster.work, "")
+    program = cluster.start(PRELUDE + SMALL_SIZES + SHUFFLE + KEPT, cluster.work, "")
     program.wait_for_output("ready")
     size, before = 24 * MAPS * 5000, scans(cluster)
 

@@ -19,6 +19,12 @@ dl.Dataset.write_parquet = lambda rows, folder, **options: write(
 """
 
 
+def with_partitions(program, keys):
+    """The same for a program's stored writes."""
+    keyed = f"rows.with_columns(key=pl.col('id') % {keys}).write_parquet, folder, partition_by='key'"
+    return program.replace("rows.write_parquet, folder", keyed)
+
+
 def ids_in(folder, keys):
     assert {path.name for path in folder.glob("[!.]*")} == {f"key={key}" for key in range(keys)}
     return sorted(pl.read_parquet(folder)["id"])
@@ -38,7 +44,7 @@ def test_machines_are_lost_with_files_half_written(make_cluster):
 
 def test_a_submitted_program_finishes_the_write_on_another_machine(cluster):
     write_old_rows(cluster)
-    program = PARTITIONED.format(keys=20) + KILLED_WHILE_PUBLISHING.replace('"part-*"', '"*/part-*"')
+    program = with_partitions(KILLED_WHILE_PUBLISHING.replace('"part-*"', '"*/part-*"'), 20)
     cluster.cli("submit", cluster.write(program), "--", cluster.work, "--machine")
     assert (cluster.work / "died").exists()
     assert ids_in(cluster.work / "out", 20) == list(range(100))
@@ -46,7 +52,7 @@ def test_a_submitted_program_finishes_the_write_on_another_machine(cluster):
 
 @pytest.mark.parametrize("before", ["move", "delete"])
 def test_a_paused_driver_wakes_after_its_successor_has_finished(make_cluster, monkeypatch, before):
-    monkeypatch.setattr(paused_writer, "PROGRAM", PARTITIONED.format(keys=3) + paused_writer.PROGRAM)
+    monkeypatch.setattr(paused_writer, "PROGRAM", with_partitions(paused_writer.PROGRAM, 3))
     cluster = make_cluster(nodes=3, slots=1)
     write_old_rows(cluster)
     paused_writer.run(cluster, cluster.work / "out", before)

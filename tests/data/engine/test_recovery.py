@@ -3,6 +3,7 @@
 import os
 import textwrap
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -39,15 +40,34 @@ def pipeline(first=scanned):
 def signature(frame):
     return frame.height, frame.with_row_index().hash_rows().sum()
 """
-# A later attempt adopts a function's blocks only for a run, which is known to be the same call.
-TRAINED = """
+# A successor adopts a function's blocks only for a stored run, which is known to be the same call.
+TRAINED, COLLECTED = "trained", "collected"
+AS_STEPS = """
 def gathered(gang):
     return [pl.DataFrame(dict(batch)) for epoch in gang.epochs(1) for batch in epoch.batches(1000)]
 
-def collect(rows):
-    return pl.concat(dl.train(gathered, rows, workers=1, shuffle=False, checkpoint_every=10**6).values[0])
+@dl.step(repeatable=True)
+def made():
+{body}
+    if {is_trained}:
+        return dl.later(dl.train, gathered, rows, workers=1, shuffle=False, checkpoint_every=10**6)
+    return rows.collect()
+
+@dl.step(repeatable=True)
+def check(made):
+    found = pl.concat(made.values[0]) if {is_trained} else made
+{check}
 """
-COLLECTED = "collect = dl.Dataset.collect\n"
+IN_DRIVERS = "import sys\nif 'drumline.start' in sys.orig_argv:\n"
+
+
+def submit_as_steps(cluster, use, body, check, *arguments, in_drivers="pass"):
+    """`body` defines `rows`, which `check` gets as the frame `found`. Each driver first runs `in_drivers`."""
+    indented = partial(textwrap.indent, prefix="    ")
+    program = PRELUDE + AS_STEPS.format(body=indented(body), check=indented(check), is_trained=use == TRAINED)
+    hook = cluster.write(IN_DRIVERS + indented(in_drivers), "hook/sitecustomize.py")
+    words = f"--env=PYTHONPATH={hook.parent}", cluster.write(program), "--", cluster.work, *arguments
+    return cluster.start_cli("submit", *words)
 
 
 def start(cluster, body):
@@ -327,7 +347,7 @@ sys.exit("other rows were taken for the saved ones")
     ).wait()
 
 
-@pytest.mark.parametrize("use", [TRAINED, COLLECTED], ids=["trained", "collected"])
+@pytest.mark.parametrize("use", [TRAINED, COLLECTED])
 @pytest.mark.parametrize("is_random", [False, True])
 def test_a_successor_adopts_only_what_matches_its_inputs(make_cluster, is_random, use):
     cluster = make_cluster(nodes=4, slots=1)
@@ -341,11 +361,13 @@ def held(frame):
         time.sleep(3600)
     return frame
 
-rows = collect(dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batches(held))
-assert rows.height == 600_000
-assert rows.select("block", "f").n_unique() == 48, "two versions of a block were mixed"
+rows = dl.range(600_000, 48).map_batches(first).repartition(12, by="k").map_batches(held)
 """
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + use + body), "--", cluster.work)
+    check = """
+assert found.height == 600_000
+assert found.select("block", "f").n_unique() == 48, "two versions of a block were mixed"
+"""
+    submit = submit_as_steps(cluster, use, body, check)
     wait_for((cluster.work / "held").exists, "the second stage")
     [job] = cluster.wait_for_status(
         lambda status: [j for j in status["jobs"] if j["stages"][1:2] and j["stages"][1]["done"] == 11]

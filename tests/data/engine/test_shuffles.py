@@ -22,7 +22,16 @@ from drumline.data.planner.aggregates import recombining
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.storage.object_reader import Found
-from tests.data.engine.test_recovery import COLLECTED, PRELUDE, TRAINED, go, most_redone, scans, usual_node
+from tests.data.engine.test_recovery import (
+    COLLECTED,
+    PRELUDE,
+    TRAINED,
+    go,
+    most_redone,
+    scans,
+    submit_as_steps,
+    usual_node,
+)
 from tests.support.waiting import wait_for
 
 MIB, GIB = 2**20, 2**30
@@ -271,13 +280,24 @@ def reducer(frame):
                 time.sleep(0.02)
     return frame
 
-Query.sum_buckets, count = sum_buckets, {MAPS} * 100
-rows = dl.range(count, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
-ids = collect(rows)["id"]
-assert ids.sort().to_list() == list(range(count))
-assert (ids.diff() < 0).sum() == 299, "a block is not in map order"
+Query.sum_buckets = sum_buckets
+rows = dl.range({MAPS} * 100, {MAPS}).map_batches(noted).repartition(300, by="id").map_batches(reducer)
+"""
+CHECK = f"""
+assert found["id"].sort().to_list() == list(range({MAPS} * 100))
+assert (found["id"].diff() < 0).sum() == 299, "a block is not in map order"
+"""
+COLLECT_AFTER_A_SPLIT = """
+found = rows.collect()
 assert any("split buckets" in stage.name for stage in session.progress.stages)
 """
+
+
+def job_with_a_split(cluster):
+    [job] = cluster.wait_for_status(
+        lambda now: [job for job in now["jobs"] if any("split buckets" in s["name"] for s in job["stages"])]
+    )
+    return job
 
 
 def scans_when_held(cluster):
@@ -291,7 +311,7 @@ def scans_when_held(cluster):
 )
 def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, point, fault):
     cluster = make_cluster(nodes=4, slots=1)
-    program = cluster.start(PRELUDE + COLLECTED + SHUFFLE, cluster.work, point)
+    program = cluster.start(PRELUDE + SHUFFLE + COLLECT_AFTER_A_SPLIT + CHECK, cluster.work, point)
     before = scans_when_held(cluster)
     most = most_redone(cluster, node := usual_node(cluster), MAPS)
     getattr(cluster, fault)(node)
@@ -300,12 +320,12 @@ def test_a_node_lost_around_a_second_pass_costs_only_its_own_maps(make_cluster, 
     assert 0 < scans(cluster) - before <= most
 
 
-@pytest.mark.parametrize("use", [TRAINED, COLLECTED], ids=["trained", "collected"])
+@pytest.mark.parametrize("use", [TRAINED, COLLECTED])
 def test_a_successor_adopts_the_outputs_of_both_passes(make_cluster, use):
     cluster = make_cluster(nodes=4, slots=1)
-    submit = cluster.start_cli("submit", cluster.write(PRELUDE + use + SHUFFLE), "--", cluster.work, "read")
+    submit = submit_as_steps(cluster, use, SHUFFLE, CHECK, "read")
     before = scans_when_held(cluster)
-    [job] = cluster.status()["jobs"]
+    job = job_with_a_split(cluster)
     most = most_redone(cluster, job["node"], MAPS)
     cluster.wipe(job["node"])
     go(cluster)

@@ -34,21 +34,26 @@ dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(
 
 KILLED_WHILE_PUBLISHING = """
 import os, pathlib, signal, sys
+import polars as pl
 import drumline as dl
 from drumline.data.io.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
-sync = Destination.sync
 
-def dies_once_new_files_are_in(destination, path):
+def dies_once_new_files_are_in(destination, path, sync=Destination.sync):
     if len(list((HERE / "out").glob("part-*"))) > 1 and not (HERE / "died").exists():
         (HERE / "died").touch()
         os.killpg(0, signal.SIGKILL) if "--machine" in sys.argv else os._exit(9)
     sync(destination, path)
 
-Destination.sync = dies_once_new_files_are_in
-dl.connect()
-dl.range(100, 4).write_parquet(HERE / "out", overwrite=True)
+def write():
+    Destination.sync = dies_once_new_files_are_in
+    rows, folder = dl.range(100, 4), HERE / "out"
+    if "--machine" in sys.argv:
+        return dl.later(rows.write_parquet, folder, overwrite=True)
+    rows.write_parquet(folder, overwrite=True)
+
+dl.step(write, repeatable=True) if "--machine" in sys.argv else write()
 """
 
 

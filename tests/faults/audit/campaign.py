@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from tests.faults.audit import programs
-from tests.faults.audit.client import SETTINGS, UNREACHABLE, append, note_status
+from tests.faults.audit.client import LOST_AT_ITS_TOP, SETTINGS, UNREACHABLE, append, note_status
 from tests.faults.audit.judge import Record, breaches
 from tests.faults.hosts import Hosts
 from tests.support.processes import is_running
@@ -359,7 +359,10 @@ class Audit:
         if self.random.random() < 0.5:
             self.linger()
             self.one()
-        if job.wait(120, check=False).returncode not in (0, UNREACHABLE):
+        if (
+            job.wait(120, check=False).returncode not in (0, UNREACHABLE)
+            and LOST_AT_ITS_TOP not in job.output
+        ):
             self.complaints.append(f"the urgent job failed: {job.output[-2000:]}")
 
     def scheduler_retry(self):

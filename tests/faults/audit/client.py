@@ -20,9 +20,11 @@ from pathlib import Path
 from tests.faults.audit import programs
 
 UNREACHABLE = 69
+# Such a job has run no step, and these programs do nothing else. So its user may run it again.
+LOST_AT_ITS_TOP = "the program began and did not finish"
 # Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
 SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
-STEPS, ONCE_CALLS, URGENT_WORKERS, PATIENCE_S = 1800, 400, 15, 240
+STEPS, LEDGER_STEPS, URGENT_WORKERS, PATIENCE_S = 1800, 120, 15, 240
 CLI = sys.executable, "-m", "drumline"
 
 
@@ -65,18 +67,25 @@ class Job:
         self.variables = variables_for(seed) | variables | {"RECORD": f"$AUDIT_RECORD/{seed}/{name}"}
         options = [f"--env={name}={value}" for name, value in self.variables.items()]
         options += [f"--key={self.name}", f"--priority={priority}", f"--timeout={PATIENCE_S}"]
-        self._command = [*CLI, "submit", *options, programs.__file__, "--", *map(str, words)]
+        self._words = [*options, programs.__file__, "--", *map(str, words)]
         self.ended, self._is_interrupted = threading.Event(), False
 
     def run(self):
         append(self.folder, "submitted")
-        deadline = time.monotonic() + PATIENCE_S
+        deadline, redo = time.monotonic() + PATIENCE_S, []
         with open(self.folder / "output", "a") as output:
             while True:
                 self._is_interrupted = False
-                self._submit = subprocess.Popen(self._command, stdout=output, stderr=output)
+                self._submit = subprocess.Popen(
+                    [*CLI, "submit", *redo, *self._words], stdout=output, stderr=output
+                )
                 code = self._submit.wait()
-                if not (code == UNREACHABLE or self._is_interrupted) or time.monotonic() > deadline:
+                is_early = code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in Path(output.name).read_text()[-600:]
+                redo = ["--redo=program"] * is_early
+                if (
+                    not (code == UNREACHABLE or self._is_interrupted or is_early)
+                    or time.monotonic() > deadline
+                ):
                     break
         append(self.folder, "exited", code=code, output=(self.folder / "output").read_text()[-3000:])
         self.ended.set()
@@ -129,7 +138,7 @@ def load(seed):
     draw = random.Random(seed)
     nodes = [node["id"] for node in ask("status")["nodes"]]
     with ThreadPoolExecutor(4) as pool:
-        tasks = [pool.submit(Job(seed, "ledger", "ledger", ONCE_CALLS).run)]
+        tasks = [pool.submit(Job(seed, "ledger", "ledger", LEDGER_STEPS).run)]
         for name, (workers, replicas) in runs_for(seed).items():
             words = "train", f"{name}-{seed}", workers, STEPS, replicas
             job = Job(seed, name, *words, SWITCHES="slow", SLUGGISH=" ".join(nodes))

@@ -127,12 +127,12 @@ def done_once(record, clean):
     firsts = {once["key"]: once for once in reversed(record["once"])}
     for once in record["once"]:
         if once["value"] != firsts[once["key"]]["value"]:
-            yield f"dl.once returned {firsts[once['key']]}, and then {once}"
+            yield f"a step's result was {firsts[once['key']]}, and then {once}"
     for drew in record["drew"]:
-        # A process can be paused inside `dl.once`, just before `fn`. So the call's beginning counts.
+        # A process can be paused inside a step. So the step's beginning counts.
         asked_at = drew.get("asked_at", drew["at"])
         if drew["key"] in firsts and asked_at > firsts[drew["key"]]["at"] + record.skew_s:
-            yield f"dl.once called again: {drew}"
+            yield f"a finished step was called again: {drew}"
     for trained in record["trained"][:1]:
         ranks = {each["rank"] for each in record["ended"]}
         if ranks != set(range(len(trained["values"]))) and not record.is_partial:

@@ -111,33 +111,54 @@ def fit(gang):
     return model.tolist(), own, history["generations"]
 
 
-def once(key):
-    def draw():
+def declare_draw(key, sleep_s=0):
+    @dl.step(repeatable=True, name=key)
+    def draw(done):
+        asked_at = time.time()
+        note_results(done)
+        time.sleep(sleep_s)
         note("drew", key=key, value=(value := secrets.token_hex(4)), asked_at=asked_at)
         return value
 
-    asked_at = time.time()
-    note("once", key=key, value=(value := dl.once(key, draw)))
-    return value
+
+def note_results(done):
+    for key, value in done.items():
+        if isinstance(value, str):
+            note("once", key=key, value=value)
 
 
 def ledger(count):
-    """Many calls of `dl.once`, so that some meet a fault."""
-    values = []
-    for key in map(str, range(int(count))):
-        values.append(dl.once(f"slowly {key}", lambda key=key: time.sleep(0.3) or once(key)))
-        note("once", key=key, value=values[-1])
-    note("counted", values=values)
+    """Many steps, so that some meet a fault."""
+    for key in range(int(count)):
+        declare_draw(str(key), sleep_s=0.3)
+
+    @dl.step(repeatable=True)
+    def report(done):
+        note_results(done)
+        note("counted", values=list(done.values()))
 
 
 def train(name, workers, steps, replicas, resume=""):
-    once("draw")
-    rows = dl.range(int(workers) * BATCH * int(steps) // EPOCHS - 5, blocks=12)
-    rows = rows.map_batches(widen).repartition(16)
-    options = {"workers": int(workers), "replicas": int(replicas), "resume": bool(resume), "max_restarts": 30}
-    options["checkpoint_every"] = int(os.environ["CHECKPOINT_EVERY"]) or None
-    result = dl.train(fit, rows, name=name, validation=dl.range(400), **options)
-    note("trained", values=result.values, steps=result.steps, metrics=result.metrics.rows())
+    declare_draw("draw")
+
+    @dl.step(repeatable=True)
+    def run(done):
+        note_results(done)
+        rows = dl.range(int(workers) * BATCH * int(steps) // EPOCHS - 5, blocks=12)
+        rows = rows.map_batches(widen).repartition(16)
+        options = {
+            "workers": int(workers),
+            "replicas": int(replicas),
+            "resume": bool(resume),
+            "max_restarts": 30,
+        }
+        options["checkpoint_every"] = int(os.environ["CHECKPOINT_EVERY"]) or None
+        return dl.later(dl.train, fit, rows, name=name, validation=dl.range(400), **options)
+
+    @dl.step(repeatable=True)
+    def report(run, done):
+        note_results(done)
+        note("trained", values=run.values, steps=run.steps, metrics=run.metrics.rows())
 
 
 def load(name):
@@ -155,10 +176,13 @@ def watch(name):
 
 
 def urgent(workers):
-    note(
-        "urgent",
-        values=dl.train(lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers)).values,
-    )
+    @dl.step(repeatable=True)
+    def run():
+        return dl.later(dl.train, lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers))
+
+    @dl.step(repeatable=True)
+    def report(run):
+        note("urgent", values=run.values)
 
 
 if __name__ == "__main__":

@@ -62,13 +62,13 @@ if sys.argv[2] == "alone":
 dl.connect()
 match sys.argv[2]:
     case "program's child":
-        save_in_a_grandchild()
+        dl.step(save_in_a_grandchild, repeatable=True)
     case "member's child":
         dl.train(lambda gang: save_in_a_grandchild(), workers=1)
     case "member":
         dl.train(fit, dl.range(20), workers=2)
     case "program":
-        save()
+        dl.step(save, repeatable=True)
     case "task":
         dl.get(dl.remote(save).remote())
     case "actor":
@@ -118,8 +118,13 @@ if sys.argv[2:] == ["child"]:
         os.setsid()
     finally:
         time.sleep(600)
-elif not first.exists():
-    subprocess.run([sys.executable, *sys.argv, "child"])
+else:
+    import drumline as dl
+
+    @dl.step(repeatable=True)
+    def start_child():
+        if not first.exists():
+            subprocess.run([sys.executable, *sys.argv, "child"])
 """
 
 
@@ -397,12 +402,15 @@ def test_a_child_cannot_leave_the_group_of_a_machine_that_is_being_paused(make_c
 
 AWAITS_ITS_CUE = """
 import os, pathlib, subprocess, sys, time
+import drumline as dl
 
-if not (first := pathlib.Path(sys.argv[1], "first")).exists():
-    first.write_text(str(os.getpid()))
-    while not first.with_name("go").exists():
-        time.sleep(0.01)
-    subprocess.run(["sleep", "600"])
+@dl.step(repeatable=True)
+def start_child():
+    if not (first := pathlib.Path(sys.argv[1], "first")).exists():
+        first.write_text(str(os.getpid()))
+        while not first.with_name("go").exists():
+            time.sleep(0.01)
+        subprocess.run(["sleep", "600"])
 """
 
 
@@ -471,14 +479,16 @@ def escape(gang=None):
     first.write_text(" ".join(map(str, [os.getpid(), *children])))
     time.sleep(600)
 
-dl.connect()
-match sys.argv[2]:
-    case "program":
-        escape()
-    case "task":
-        dl.get(dl.remote(escape).remote())
-    case "watched member":
-        dl.train(escape, workers=1)
+@dl.step(repeatable=True)
+def start_children(who=sys.argv[2]):
+    dl.connect()
+    match who:
+        case "program":
+            escape()
+        case "task":
+            dl.get(dl.remote(escape).remote())
+        case "watched member":
+            return dl.later(dl.train, escape, workers=1)
 """
 
 
@@ -550,7 +560,8 @@ int main(void) {
 def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
     work = (cluster := with_hook(make_cluster, EACH_NODE_A_MACHINE + NO_SEARCH)).work
     subprocess.run(["cc", *flags, "-xc", "-", "-o", work / "tool"], input=DEAF_FORK.encode(), check=True)
-    job = cluster.start_cli("submit", cluster.write(f"import os; os.system('cd {work}; ./tool')"))
+    step = f"dl.step(lambda: os.system('cd {work}; ./tool'), repeatable=True, name='tool')"
+    job = cluster.start_cli("submit", cluster.write(f"import os, drumline as dl; {step}"))
     child = int(wait_for(lambda: (work / "first").exists() and (work / "first").read_text(), "the child"))
     node = next(node["id"] for node in cluster.status()["nodes"] if node["pid"] == os.getsid(child))
     cluster.pause(node)

@@ -81,14 +81,17 @@ import os, pathlib, sys, time
 import drumline as dl
 
 top = pathlib.Path(sys.argv[1])
-dl.once("connected", int)
-(top / f"began {os.getpid()}").touch()
-while not (top / "go").exists():
-    time.sleep(0.001)
-dl.once("key", (top / f"called {os.getpid()}").touch)
-(top / f"returned {os.getpid()}").touch()
-while not (top / "end").exists():
-    time.sleep(0.05)
+
+@dl.step(repeatable=True)
+def call():
+    dl.once(f"connected {os.getpid()}", int)
+    (top / f"began {os.getpid()}").touch()
+    while not (top / "go").exists():
+        time.sleep(0.001)
+    dl.once("key", (top / f"called {os.getpid()}").touch)
+    (top / f"returned {os.getpid()}").touch()
+    while not (top / "end").exists():
+        time.sleep(0.05)
 """
 
 

@@ -17,7 +17,13 @@ TRAINS = """
                     time.sleep(0.05)
         return int(total[0])
 
-    print("total", dl.train(fit, dl.range(1000), workers=2, checkpoint_every=5).values[0])
+    @dl.step(repeatable=True)
+    def train():
+        return dl.later(dl.train, fit, dl.range(1000), workers=2, checkpoint_every=5)
+
+    @dl.step(repeatable=True)
+    def report(train):
+        print("total", train.values[0])
 """
 
 
@@ -35,12 +41,15 @@ def test_a_job_outlasts_the_zone_of_its_program(make_cluster):
 def test_submit_stores_its_program_again_when_every_copy_is_lost(make_cluster):
     cluster = make_cluster(nodes=2, slots=1)
     source = """
-        import os, pathlib, time
+        import pathlib, time
+        import drumline as dl
 
-        while os.environ["DRUMLINE_ATTEMPT"] == "0":
-            pathlib.Path("started").touch()
-            time.sleep(0.1)
-        print("it ran again")
+        @dl.step(repeatable=True)
+        def wait():
+            if not pathlib.Path("started").exists():
+                pathlib.Path("started").touch()
+                time.sleep(600)
+            print("it ran again")
     """
     submit = cluster.start_cli("submit", cluster.write(source))
     wait_for((cluster.work / "started").exists)

@@ -18,10 +18,11 @@ from pathlib import Path
 from tests.independent.nights.judge import judge
 from tests.independent.nights.programs.recorder import note
 from tests.independent.rig import CONTROLLERS, UNSHARE, Machine
-from tests.independent.workload import DRUMLINE, command
+from tests.independent.workload import DRUMLINE, LOST_AT_ITS_TOP, command
 from tests.support.network import Network
 
 PROGRAMS = Path(__file__).with_name("programs")
+GAVE_UP = 7  # In the record, in place of the code of a failure that was planned.
 FAULTS = (
     *("kill:program", "wipe:zone", "pause:program", "cut:zone", "cancel:program", "fill:small"),
     *("wipe:program", "pause:zone", "cut:leader", "kill:all", "wipe:holder", "cut:program"),
@@ -95,6 +96,14 @@ class Campaign:
         line = [*DRUMLINE, "submit", "--key", key, "--timeout", "420", *options, PROGRAMS / program]
         with open(self.root / f"{key}.log", "a") as log:
             code = subprocess.call([*line, "--", self.root, *words], stdout=log, stderr=log)
+        if (
+            code == os.EX_TEMPFAIL
+            and LOST_AT_ITS_TOP in (self.root / f"{key}.log").read_text().splitlines()[-1]
+        ):
+            return self.submit(key, program, *words, options=[*options, "--redo=program"])
+        if code == 1 and (gave_up := self.root / key / "gave-up").exists():
+            gave_up.unlink()
+            code = GAVE_UP
         note(self.root, "exit", key=key, code=code)
         print(time.strftime("%T"), key, "exited with", code, flush=True)
         return code
@@ -102,12 +111,11 @@ class Campaign:
     def night(self, name, gives_up=False):
         for table in "trips", "ledger":
             shutil.copytree(self.root / table, self.root / name / table)
-        code, variables = 7, ["--env", "GIVE_UP=1"] * gives_up
-        while code in (7, 125):
-            options = ["--requirements", self.root / "requirements.txt", *variables]
+        if gives_up:
+            (self.root / name / "give-up").touch()
+        code, options = GAVE_UP, ["--requirements", self.root / "requirements.txt"]
+        while code in (GAVE_UP, 125):
             code = self.submit(name, "night.py", name, self.stops, options=options)
-            if code == 7:
-                variables = ["--env", "GIVE_UP=0"]
         if code == 0:  # A finished key must do nothing.
             self.submit(name, "night.py", name, self.stops, options=options)
 

@@ -7,7 +7,6 @@ import sys
 import time
 import uuid
 
-import fern
 import numpy as np
 import polars as pl
 from recorder import note
@@ -60,25 +59,69 @@ def embed(gang, steps):
     return mean.hex()
 
 
-dl.connect()
-note(ROOT, "attempt", night=NIGHT, once=dl.once("id", lambda: uuid.uuid4().hex), factor=fern.FACTOR)
-# A night that is retried with another variable states its version, as the README's known issues advise.
-trips = dl.read_delta(f"{ROOT}/{NIGHT}/trips", version=1 if "GIVE_UP" in os.environ else None)
-rows = trips.join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
-ledger = f"{ROOT}/{NIGHT}/ledger"
-dl.concat([dl.read_parquet(ledger), trips.select("id")]).write_parquet(ledger, overwrite=True)
-note(ROOT, "written", night=NIGHT)
-counted = dl.train(
-    census, rows, workers=7, min_workers=3, name=f"{NIGHT}-census", deterministic=False, checkpoint_every=4
-)
-model = int(dl.load_checkpoint(f"{NIGHT}-census").state["model"][0])
-note(ROOT, "census", night=NIGHT, histories=counted.values, model=model)
-if os.environ.get("GIVE_UP") == "1":
-    sys.exit(7)
-options = {"workers": 3, "checkpoint_every": 4, "name": f"{NIGHT}-embed"}
+def trips():
+    """Another writer commits to it in the night, so each step states its version."""
+    return dl.read_delta(f"{ROOT}/{NIGHT}/trips", version=1)
+
+
+def rows():
+    return trips().join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
+
+
+def note_attempt(id):
+    import fern
+
+    note(ROOT, "attempt", night=NIGHT, once=id, factor=fern.FACTOR)
+
+
+def embedding(steps, **options):
+    options |= {"workers": 3, "checkpoint_every": 4, "name": f"{NIGHT}-embed"}
+    return dl.later(dl.train, lambda gang: embed(gang, steps), rows(), **options)
+
+
+@dl.step(repeatable=True, name="id")
+def draw_id():
+    return uuid.uuid4().hex
+
+
+@dl.step(repeatable=True)
+def append(id):
+    note_attempt(id)
+    ledger = f"{ROOT}/{NIGHT}/ledger"
+    both = dl.concat([dl.read_parquet(ledger), trips().select("id")])
+    return dl.later(both.write_parquet, ledger, overwrite=True)
+
+
+@dl.step(repeatable=True)
+def counted(id):
+    note_attempt(id)
+    note(ROOT, "written", night=NIGHT)
+    options = {"name": f"{NIGHT}-census", "deterministic": False, "checkpoint_every": 4}
+    return dl.later(dl.train, census, rows(), workers=7, min_workers=3, **options)
+
+
+@dl.step(repeatable=True)
+def report_census(id, counted):
+    note_attempt(id)
+    model = int(dl.load_checkpoint(f"{NIGHT}-census").state["model"][0])
+    note(ROOT, "census", night=NIGHT, histories=counted.values, model=model)
+    if os.path.exists(planned := f"{ROOT}/{NIGHT}/give-up"):
+        os.rename(planned, f"{ROOT}/{NIGHT}/gave-up")
+        raise RuntimeError("the night gives up, as planned")
+
+
 if NIGHT != "clean":
-    dl.train(lambda gang: embed(gang, 27), rows, **options)
-result = dl.train(lambda gang: embed(gang, 1000), rows, resume=NIGHT != "clean", **options)
-tables = dl.load_checkpoint(f"{NIGHT}-embed").tables
-bits = [hashlib.sha1(tables["stops"].to_numpy().tobytes()).hexdigest(), *result.values]
-note(ROOT, "embed", night=NIGHT, bits=bits, counts=tables["counts"].to_numpy()[::50, 0].tolist())
+    dl.step(lambda: embedding(27), repeatable=True, name="shorter")
+
+
+@dl.step(repeatable=True)
+def embedded(id):
+    note_attempt(id)
+    return embedding(1000, resume=NIGHT != "clean")
+
+
+@dl.step(repeatable=True)
+def report_embed(embedded):
+    tables = dl.load_checkpoint(f"{NIGHT}-embed").tables
+    bits = [hashlib.sha1(tables["stops"].to_numpy().tobytes()).hexdigest(), *embedded.values]
+    note(ROOT, "embed", night=NIGHT, bits=bits, counts=tables["counts"].to_numpy()[::50, 0].tolist())

@@ -20,16 +20,22 @@ def hungry(number, declared):
     return int(held.sum())
 
 
-dl.connect()
-if WHAT == "grow":
-    got = dl.train(lambda gang: gang.all_gather(gang.rank), workers=8, queue_timeout=200).values
-    note(ROOT, "answer", what=WHAT, got=got, expected=[list(range(8))] * 8)
-elif WHAT == "memory":
+def grow():
+    return dl.later(dl.train, lambda gang: gang.all_gather(gang.rank), workers=8, queue_timeout=200)
+
+
+def report(grow):
+    note(ROOT, "answer", what=WHAT, got=grow.values, expected=[list(range(8))] * 8)
+
+
+def memory():
     for options in {"memory": "900MB"}, {}:
         task = dl.remote(**options)(hungry) if options else dl.remote(hungry)
         got = dl.get([task.remote(n, bool(options)) for n in range(9)])
         note(ROOT, "answer", what=WHAT, got=got, expected=[n * 100_000_000 for n in range(9)])
-else:
+
+
+def spill():
     count, key = 6_000_000, pl.when(pl.col("id") % 3 > 0).then(0).otherwise(pl.col("id") % 11)
     columns = {"key": key, **{f"c{n}": pl.col("id").hash(n) for n in range(4)}}
     sums = [pl.len(), *((pl.col(f"c{n}") % 1000).sum() for n in range(4))]
@@ -37,3 +43,7 @@ else:
     got = kept.group_by("key").agg(sums).collect()
     expected = pl.select(id=pl.int_range(count)).with_columns(**columns).group_by("key").agg(sums)
     note(ROOT, "answer", what=WHAT, got=sorted(got.rows()), expected=sorted(expected.rows()))
+
+
+for step in {"grow": [grow, report], "memory": [memory], "spill": [spill]}[WHAT]:
+    dl.step(step, repeatable=True)
