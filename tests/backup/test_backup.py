@@ -18,7 +18,7 @@ from tests.support.waiting import wait_for
 pytestmark = pytest.mark.usefixtures("only_loopback")
 
 # Its weights fill several packs. Steps are slow while a file exists.
-TRAIN = """
+FIT = """
     import os, sys, time, zlib
     import numpy as np
     import drumline as dl
@@ -34,9 +34,16 @@ TRAIN = """
                 gang.report(first=weights[0])
                 time.sleep(0.2 * os.path.exists(slow))
 
-    result = dl.train(fit, dl.range(2000), workers=2, **eval(f"dict({sys.argv[1]})"))
-    weights = dl.load_checkpoint(sys.argv[2]).state["weights"]
-    print(result.steps, result.metrics["step"].min(), zlib.crc32(weights))
+    def report(result):
+        weights = dl.load_checkpoint(sys.argv[2]).state["weights"]
+        print(result.steps, result.metrics["step"].min(), zlib.crc32(weights))
+
+    options = eval(f"dict(workers=2, {sys.argv[1]})")
+"""
+TRAIN = f"{FIT}    report(dl.train(fit, dl.range(2000), **options))"
+TRAIN_AS_STEPS = f"""{FIT}
+    dl.step(lambda: dl.later(dl.train, fit, dl.range(2000), **options), repeatable=True, name="result")
+    dl.step(report, repeatable=True)
 """
 LOAD = "import drumline as dl, sys; saved = dl.load_checkpoint(sys.argv[1]); print(saved.run, saved.outcome)"
 
@@ -264,32 +271,60 @@ def test_a_finished_key_does_nothing_on_a_new_cluster(make_cluster, tmp_path):
 
 
 STAGES = """
-    import os, shutil, sys, uuid
+    import shutil, sys, uuid
     import polars as pl
     import drumline as dl
 
-    os.chdir(root := sys.argv[1])
-    dl.once("clear", lambda: shutil.rmtree("cleared", ignore_errors=True))
-    dl.once("fill", lambda: dl.range(3).write_parquet(f"{root}/cleared/{uuid.uuid4()}"))
-    dl.range(1).write_parquet(f"{root}/added", overwrite=True)
-    dl.once("add", lambda: pl.DataFrame({"id": [1, 2]}).write_parquet("added/more.parquet"))
-    dl.range(3).write_parquet(fresh := f"{root}/{dl.once('id', uuid.uuid4)}")
-    print(*(dl.read_parquet(each).count() for each in (f"{root}/cleared", f"{root}/added", fresh)))
-    sys.exit(3)
+    root, step = sys.argv[1], dl.step(repeatable=True)
+
+    def write(count, name, **options):
+        return dl.later(dl.range(count).write_parquet, f"{root}/{name}", **options)
+
+    @step
+    def clear():
+        shutil.rmtree(f"{root}/cleared", ignore_errors=True)
+
+    @step
+    def fill():
+        return write(3, f"cleared/{uuid.uuid4()}")
+
+    @step
+    def begin():
+        return write(1, "added", overwrite=True)
+
+    @dl.step
+    def add():
+        pl.DataFrame({"id": [1, 2]}).write_parquet(f"{root}/added/more.parquet")
+
+    @step
+    def id():
+        return uuid.uuid4()
+
+    @step
+    def fresh(id):
+        return write(3, id)
+
+    @step
+    def count(id):
+        print("counts", *(dl.read_parquet(f"{root}/{each}").count() for each in ("cleared", "added", id)))
+        raise RuntimeError("planned")
 """
 
 
 def test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new(make_cluster, tmp_path):
-    (script := tmp_path / "stages.py").write_text(textwrap.dedent(STAGES))
-    for is_rebuilt in False, True:
-        cluster = make_cluster(nodes=2, backup=tmp_path / "backup")
-        done = cluster.cli("submit", "--key=night", script, "--", tmp_path, check=False)
-        if is_rebuilt:
-            assert not done.stdout.startswith("3") and "on an earlier cluster" in done.output
-            done = cluster.cli("submit", "--key=another", script, "--", tmp_path, check=False)
-        warning, printed = done.stdout.splitlines()
-        assert "seems to use a random id" in warning and printed == "3 3 3", done.output
+    def submit(cluster, key="night"):
+        output = cluster.cli("submit", f"--key={key}", script, "--", tmp_path, check=False).output
         cluster.down()
+        return output
+
+    (script := tmp_path / "stages.py").write_text(textwrap.dedent(STAGES))
+    first = make_cluster(nodes=2, backup=tmp_path / "backup")
+    assert "counts 3 3 3" in submit(first)
+    stranger = make_cluster(nodes=2, backup=tmp_path / "backup")
+    assert "counts" not in (said := submit(stranger)) and "on an earlier cluster" in said
+    heir = make_cluster(up=False).with_token_of(first).up(nodes=2, backup=tmp_path / "backup")
+    assert "counts 3 3 3" in submit(heir)
+    assert "counts 3 3 3" in submit(heir.up(), "another")
 
 
 def test_a_mount_that_is_missing_at_the_first_start_after_the_upgrade_is_noticed(make_cluster, tmp_path):

@@ -6,7 +6,7 @@ from drumline.errors import DataLostError, Error
 from drumline.protocol.backup_messages import BackupProgress, RestoreCopy, RestoreRun
 from drumline.protocol.control_messages import AdmitGang, FailRun
 from drumline.protocol.metric_history import MetricHistory, Series
-from tests.backup.test_backup import TRAIN
+from tests.backup.test_backup import TRAIN_AS_STEPS
 from tests.backup.test_decisions import Backup, Cluster
 from tests.support.waiting import wait_for
 
@@ -81,7 +81,7 @@ def test_a_retry_goes_on_from_the_restored_checkpoint_and_ends_with_a_clean_runs
 
     backup, slow = tmp_path / "backup", tmp_path / "slow"
     cluster = make_cluster(nodes=3, slots=1, backup=backup)
-    script = cluster.write(TRAIN.replace("2_500_000", "100").replace("2000", "1000"))
+    script = cluster.write(TRAIN_AS_STEPS.replace("2_500_000", "100").replace("2000", "1000"))
     clean = submit("clean").wait().stdout.splitlines(True)[-1]
     slow.touch()
     job = submit("monday")

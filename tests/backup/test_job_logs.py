@@ -185,7 +185,8 @@ def test_a_job_that_failed_under_an_earlier_release_gets_its_log_too(cluster):
 
 
 NIGHT = """
-    import os, random, sys, uuid
+    import random, uuid
+    from functools import partial
     import drumline as dl
 
     def fit(gang):
@@ -194,12 +195,19 @@ NIGHT = """
             for batch in epoch.batches(5):
                 seen[0] += len(batch["id"])
 
+    def train(**options):
+        return dl.later(dl.train, fit, dl.range(10), workers=1, **options)
+
     for number in range(3):
-        dl.train(fit, dl.range(10), workers=1, name="model", init_from="model" if number else None)
-    unnamed = dl.train(fit, dl.range(10), workers=1).steps
-    rows = dl.load_checkpoint("model").state["seen"]
-    print("has", rows, unnamed, dl.once("id", uuid.uuid4), random.random())
-    sys.exit(3)
+        stage = partial(train, name="model", init_from="model" if number else None)
+        dl.step(stage, repeatable=True, name=f"stage {number}")
+    dl.step(lambda: train(), repeatable=True, name="unnamed")
+    dl.step(lambda: (uuid.uuid4(), random.random()), name="drawn")
+
+    @dl.step(repeatable=True)
+    def report(unnamed, drawn):
+        print("has", dl.load_checkpoint("model").state["seen"], unnamed.steps, *drawn)
+        raise RuntimeError("planned")
 """
 
 
@@ -214,8 +222,8 @@ def test_a_job_goes_on_from_s3_under_another_number_and_token(make_cluster, s3_s
         if each is new:
             each.cli("submit", each.write("pass"))
         done = each.cli("submit", "--key=night", f"--env=DRUMLINE_OLD_TOKEN={old.token}", night, check=False)
-        assert done.returncode == 3, done.output
-        results.append(done.stdout.splitlines()[-1])
+        assert done.returncode == 1 and "planned" in done.output, done.output
+        results += [line for line in done.stdout.splitlines() if line.startswith("has ")]
         each.kill("c0", "n0", "n1")
     assert results[0] == results[1] and results[0].startswith("has [30] 2 ")
 

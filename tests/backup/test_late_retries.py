@@ -17,15 +17,28 @@ NIGHT = """
             for batch in epoch.batches(5):
                 seen[night] += len(batch["id"])
 
-    dl.train(fit, dl.range(10), workers=1, name="model", init_from="model" if night else None)
-    sys.exit(7 * ("FAIL" in os.environ))
+    @dl.step(repeatable=True)
+    def train():
+        start = "model" if night else None
+        return dl.later(dl.train, fit, dl.range(10), workers=1, name="model", init_from=start)
+
+    @dl.step(repeatable=True)
+    def end():
+        assert not os.path.exists("fail")
 """
 SHOW = "import drumline as dl; print(dl.load_checkpoint('model').state['seen'].tolist())"
 
 
-def night(cluster, number, *options):
-    program = cluster.write(NIGHT, "night.py")
-    return cluster.cli("submit", f"--key={number}", *options, program, "--", number, check=False).returncode
+def night(cluster, number, fails=False):
+    return submit(cluster, NIGHT, number, fails).returncode
+
+
+def submit(cluster, source, key, fails=False):
+    if fails:
+        (cluster.work / "fail").touch()
+    ended = cluster.cli("submit", f"--key={key}", cluster.write(source, "night.py"), "--", key, check=False)
+    (cluster.work / "fail").unlink(missing_ok=True)
+    return ended
 
 
 def rebuilt(make_cluster, cluster, backup):
@@ -45,7 +58,7 @@ def from_backup(make_cluster, cluster, backup):
 @pytest.mark.parametrize("how", ["deleted", "superseded in the backup"])
 def test_its_finished_run_is_kept_and_not_trained_on_its_own_result(make_cluster, tmp_path, how):
     cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
-    assert [night(cluster, 0), night(cluster, 1, "--env=FAIL=1"), night(cluster, 2)] == [0, 7, 0]
+    assert [night(cluster, 0), night(cluster, 1, fails=True), night(cluster, 2)] == [0, 1, 0]
     if how == "deleted":
         cluster.cli("checkpoints", "delete", "r1")
     else:
@@ -55,78 +68,27 @@ def test_its_finished_run_is_kept_and_not_trained_on_its_own_result(make_cluster
 
 
 SCORE = """
-    import os, sys
+    import os
     import drumline as dl
 
-    run = dl.load_checkpoint("model").run
-    first = dl.once("first half", lambda: run)
-    sys.exit(7 if "FAIL" in os.environ else print("scored with", first, run))
+    @dl.step(repeatable=True)
+    def run():
+        return dl.load_checkpoint("model").run
+
+    @dl.step(repeatable=True)
+    def second_half(run):
+        assert not os.path.exists("fail")
+        print("scored with", dl.load_checkpoint(run).state)
 """
 
 
 def test_a_half_finished_scoring_job_gets_no_other_model_on_a_new_cluster(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
     night(cluster, 0)
-    score = cluster.write(SCORE, "score.py")
-    assert cluster.cli("submit", "--key=score", "--env=FAIL=1", score, check=False).returncode == 7
+    assert submit(cluster, SCORE, "score", fails=True).returncode == 1
     night(cluster, 1), night(cluster, 2)
-    done = rebuilt(make_cluster, cluster, tmp_path / "backup").cli(
-        "submit", "--key=score", score, check=False
-    )
-    assert done.returncode == 1 and "gave this job run r1" in done.output
-
-
-LOOKS = """
-    import os, time
-    import polars as pl
-    import drumline as dl
-
-    def rate(_):
-        return 2 if os.path.exists(os.environ["TOP"] + "/overrides") else 1
-
-    if os.environ["WORK"] == "run":
-        print("rate", dl.train(rate, workers=1, name="model").values[0], flush=True)
-    else:
-        dl.range(1).map_batches(lambda _: pl.select(rate=rate(_))).write_parquet(os.environ["TOP"] + "/rates")
-        print("rate", pl.read_parquet(os.environ["TOP"] + "/rates/*.parquet").item(), flush=True)
-    time.sleep(600 * ("HOLD" in os.environ))
-"""
-
-
-@pytest.mark.parametrize("work", ["run", "write"])
-def test_a_file_that_came_after_its_cluster_was_lost_is_not_taken_for_its_own(make_cluster, tmp_path, work):
-    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
-    submit = "submit", "--key=night", f"--env=TOP={tmp_path}", f"--env=WORK={work}", cluster.write(LOOKS)
-    cluster.start_cli(*submit, "--env=HOLD=1").wait_for_output("rate 1")
-    cluster = rebuilt(make_cluster, cluster, tmp_path / "backup")
-    (tmp_path / "overrides").touch()
-    if work == "run":
-        for _ in range(2):
-            done = cluster.cli(*submit, check=False)
-            assert done.returncode == 1 and "checkpoints delete r1" in done.output
-        cluster.cli("checkpoints", "delete", "r1")
-    assert cluster.cli(*submit).stdout.endswith("rate 2\n")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows who made that file")
-def test_a_lost_job_keeps_a_run_that_looked_for_a_file_which_it_then_saved(make_cluster, tmp_path):
-    program = f"""
-        import os, pathlib, time
-        import drumline as dl
-
-        model = pathlib.Path("{tmp_path}/model")
-        [was_there] = dl.train(lambda gang: model.exists(), workers=1, name="model").values
-        model.touch()
-        print("saved", was_there, flush=True)
-        time.sleep(600 * ("HOLD" in os.environ))
-    """
-    cluster = make_cluster(nodes=2, slots=1, backup=tmp_path / "backup")
-    submit = "submit", "--key=night", cluster.write(program)
-    cluster.start_cli(*submit, "--env=HOLD=1").wait_for_output("saved False")
-    retry = rebuilt(make_cluster, cluster, tmp_path / "backup").cli(*submit, check=False)
-    if retry.returncode and "Its cluster was lost" not in retry.output:
-        pytest.fail(retry.output)
-    assert retry.stdout.endswith("saved False\n")
+    done = submit(rebuilt(make_cluster, cluster, tmp_path / "backup"), SCORE, "score")
+    assert done.returncode == 1 and "ResumeError" in done.output and "r1" in done.output, done.output
 
 
 def test_a_run_keeps_the_time_of_its_end(make_cluster, tmp_path):

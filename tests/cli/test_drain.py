@@ -23,7 +23,12 @@ NIGHT = """
         return total[0]
 
     options = {"checkpoint_every": 10**9, "max_restarts": 0, "min_workers": 1, **eval(sys.argv[1])}
-    print("total", dl.train(fit, dl.range(80_000), name="night", **options).values[0])
+    if "DRUMLINE_JOB" in os.environ:
+        call = lambda: dl.later(dl.train, fit, dl.range(80_000), name="night", **options)
+        dl.step(call, repeatable=True, name="train")
+        dl.step(lambda train: print("total", train.values[0]), repeatable=True, name="report")
+    else:
+        print("total", dl.train(fit, dl.range(80_000), name="night", **options).values[0])
 """
 
 
@@ -91,7 +96,7 @@ def test_a_submitted_program_goes_on_elsewhere_from_a_fresh_checkpoint(make_clus
     c.cli("drain", node)
     c.kill(node)
     [job], gang = c.json("jobs"), gang_of(c)
-    assert job["attempt"] == 1 and job["node"] != node and gang["saved_step"] >= 7
+    assert job["attempt"] == 2 and job["node"] != node and gang["saved_step"] >= 7
     [job] = finish_with_clean_bits(c, run, 2)["jobs"]
     assert "Traceback" not in run.stdout and sum(stage["redone_tasks"] for stage in job["stages"]) == 0
 

@@ -1,5 +1,6 @@
 import io
 import os
+import textwrap
 import zipfile
 from pathlib import Path
 
@@ -19,6 +20,12 @@ WAITS_FOR_A_FILE = """
     while not os.path.exists("go"):
         time.sleep(0.05)
     print("done")
+"""
+A_STEP_THAT_WAITS = f"""
+    import drumline as dl
+
+    @dl.step(repeatable=True)
+    def wait():{textwrap.indent(WAITS_FOR_A_FILE, "    ")}
 """
 
 
@@ -81,16 +88,16 @@ def test_ctrl_c_cancels_the_job(shared_cluster):
 
 @pytest.mark.parametrize("fault", ["wipe", "pause", "power cut"])
 def test_the_stream_follows_the_program_to_its_next_attempt(cluster, fault):
-    run = cluster.start_cli("submit", cluster.write(WAITS_FOR_A_FILE)).wait_for_output("waiting")
+    run = cluster.start_cli("submit", cluster.write(A_STEP_THAT_WAITS)).wait_for_output("waiting")
     if fault == "power cut":
         cluster.kill("c0", "n0", "n1", "n2")
         cluster.up()
     else:
         getattr(cluster, fault)(cluster.json("jobs")[0]["node"])
-    run.wait_for_output("attempt 1 pid")
+    run.wait_for_output("attempt 2 pid")
     (cluster.work / "go").touch()
-    lines = run.wait().stdout.splitlines()
-    assert [line.split(" pid")[0] for line in lines] == ["attempt 0", "attempt 1", "done"]
+    lines = [line for line in run.wait().stdout.splitlines() if not line.startswith("drumline: ")]
+    assert [line.split(" pid")[0] for line in lines] == ["attempt 1", "attempt 2", "done"]
 
 
 @pytest.mark.parametrize("words", [("submit", "missing.py"), ("logs", "j999"), ("cancel", "j999")])

@@ -36,8 +36,6 @@ PROGRAM = """
     if "train" in sys.argv:
         found = found.union(*dl.train(fit, dl.range(20).map_batches(label), workers=2).values)
     print("attempt", os.environ["DRUMLINE_ATTEMPT"], "has", *found)
-    while "wait" in sys.argv and os.environ["DRUMLINE_ATTEMPT"] == "0":
-        time.sleep(0.1)
     sys.exit(3 * ("fail" in sys.argv))
 """
 
@@ -95,42 +93,48 @@ def test_a_jobs_own_path_follows_its_interpreters_folder(shared_cluster):
     assert done.stdout.split() == [f"{os.path.dirname(sys.executable)}:/tools:/bin"] * 2
 
 
-def test_a_restart_and_a_retry_keep_their_versions_until_the_list_forbids_them(cluster, tmp_path):
-    wheel(tmp_path, "1.0")
-    words = (
-        "submit",
-        "--key=k",
-        "--requirements",
-        listing(tmp_path, "fern"),
-        cluster.write(PROGRAM),
-        "wait",
-        "fail",
-    )
-    job = cluster.start_cli(*words).wait_for_output("attempt 0 has 1.0\n")
-    wheel(tmp_path, "2.0")
-    cluster.wipe(cluster.status()["jobs"][0]["node"])
-    assert job.wait(check=False).returncode == 3 and "attempt 1 has 1.0\n" in job.stdout
-    (marker := next(cluster.disk(cluster.status()["jobs"][0]["node"]).glob("libraries/*")) / "seen").touch()
-    assert "attempt 2 has 1.0\n" in cluster.cli(*words, check=False).stdout
-    listing(tmp_path, "fern>1")
-    changed = cluster.cli(*words, check=False)
-    assert "attempt 3 has 2.0\n" in changed.stdout and "fern was 1.0" in changed.stderr
-    assert marker.exists(), "it was built only once"
-
-
-NIGHT = """
-    import os, sys, threading, time
-    import drumline as dl, polars as pl
+STEP = """
+    import os, time
+    import drumline as dl
 
     def seen():
         import fern
         return fern.VERSION
 
+    @dl.step(repeatable=True)
+    def look():
+        print("has", *{seen(), dl.get(dl.remote(seen).remote())}, flush=True)
+        while not os.path.exists("go"):
+            time.sleep(0.1)
+        raise RuntimeError("planned")
+"""
+
+
+def test_a_restart_and_a_retry_keep_their_versions_until_the_list_forbids_them(cluster, tmp_path):
+    wheel(tmp_path, "1.0")
+    words = "submit", "--key=k", "--requirements", listing(tmp_path, "fern"), cluster.write(STEP)
+    job = cluster.start_cli(*words).wait_for_output("has 1.0\n")
+    wheel(tmp_path, "2.0")
+    cluster.wipe(cluster.status()["jobs"][0]["node"])
+    (cluster.work / "go").touch()
+    assert job.wait(check=False).returncode == 1 and job.stdout.count("has 1.0\n") == 2
+    (marker := next(cluster.disk(cluster.status()["jobs"][0]["node"]).glob("libraries/*")) / "seen").touch()
+    assert "has 1.0\n" in cluster.cli(*words, check=False).stdout
+    listing(tmp_path, "fern>1")
+    changed = cluster.cli(*words, "--redo=program", check=False)
+    assert "has 2.0\n" in changed.stdout and "fern was 1.0" in changed.stderr
+    assert marker.exists(), "it was built only once"
+
+
+HALF_TRAINED = """
+    import os, threading, time
+    import drumline as dl
+
     def fit(gang):
         versions = set()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(2):
-                versions.add(f"{seen()} in {dl.runtime.context.current_worker().caller.attempt}")
+                versions.add(__import__("fern").VERSION)
                 while gang.step == 7 and not os.path.exists("go"):
                     time.sleep(0.02)
         return versions
@@ -142,108 +146,29 @@ NIGHT = """
             except dl.ResumeError:
                 time.sleep(0.02)
 
-    dl.range(1).map_batches(lambda frame: frame.select(seen=pl.lit(seen()))).write_parquet("table")
-    [whole] = dl.train(fit, dl.range(4), workers=1, name="whole").values
-    if not os.path.exists("go"):
-        threading.Thread(target=fail_once_saved).start()
-    half = dl.train(fit, dl.range(20), workers=1, name="half", checkpoint_every=4, deterministic=False)
-    print(dl.read_parquet("table").collect().item(), sorted(whole), sorted(*half.values))
+    @dl.step(repeatable=True)
+    def half():
+        threading.Thread(target=fail_once_saved, daemon=True).start()
+        options = {"workers": 1, "name": "half", "checkpoint_every": 4, "deterministic": False}
+        return dl.later(dl.train, fit, dl.range(20), **options)
+
+    @dl.step(repeatable=True)
+    def report(half):
+        print("trained with", sorted(*half.values))
 """
 
 
-@pytest.mark.parametrize(
-    ("change", "expected"),
-    [
-        ({"version": "2.0"}, "2.0 ['2.0 in 1'] ['2.0 in 1']"),
-        ({"version": "1.0", "says": "new"}, "new ['new in 1'] ['new in 1']"),
-        ({"version": "2.0", "name": "moss"}, "1.0 ['1.0 in 0'] ['1.0 in 0', '1.0 in 1']"),
-    ],
-    ids=["another version", "a wheel built again", "a library that no worker used"],
-)
-def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed(
-    cluster, tmp_path, change, expected
-):
-    def submit():
-        wanted = listing(tmp_path, *wheels.values())
+def test_a_retry_does_not_go_on_with_a_run_under_another_version_of_its_library(cluster, tmp_path):
+    def submit(version):
+        wanted = listing(tmp_path, wheel(tmp_path, version))
         return cluster.cli("submit", "--key=k", "--requirements", wanted, program, check=False)
 
-    program, wheels = cluster.write(NIGHT), {name: wheel(tmp_path, "1.0", name) for name in ("fern", "moss")}
-    assert (first := submit()).returncode == 3, first.output
-    wheels[change.get("name", "fern")] = wheel(tmp_path, **change)
+    program = cluster.write(HALF_TRAINED)
+    assert (first := submit("1.0")).returncode, first.output
     (cluster.work / "go").touch()
-    assert expected in submit().output
-
-
-@pytest.mark.parametrize("version", ["2.0", "1.0"])
-def test_a_retry_does_again_what_was_done_with_a_library_that_has_changed_on_the_nodes(
-    cluster, tmp_path, version
-):
-    c, python = cluster, environment(tmp_path / "env", wheel(tmp_path, "1.0", says="older"))
-    words = "submit", "--key=k", "--python", python, c.write(NIGHT)
-    assert (first := c.cli(*words, check=False)).returncode == 3, first.output
-    environment(tmp_path / "env", wheel(tmp_path, version, says="new"))
-    (c.work / "go").touch()
-    assert "new ['new in 1'] ['new in 1']" in c.cli(*words).output
-
-
-@pytest.mark.parametrize("says", ["older", "new"])
-def test_a_retry_asks_the_nodes_about_a_library_that_the_programs_host_lacks(cluster, tmp_path, says):
-    c, python = cluster, environment(env := tmp_path / "env", wheel(tmp_path, "1.0", says="older"))
-    lacking = "    import site, sys; sys.path.remove(site.getsitepackages()[0])"
-    words = "submit", "--key=k", "--python", python, c.write(lacking + NIGHT)
-    assert (first := c.cli(*words, check=False)).returncode == 3, first.output
-    environment(env, wheel(tmp_path, "1.0", says=says))
-    (c.work / "go").touch()
-    kept, made_again = "older ['older in 0'] ['older in 0', 'older in 1']", "new ['new in 1'] ['new in 1']"
-    assert (kept if says == "older" else made_again) in c.cli(*words).output
-
-
-def test_a_library_counts_though_the_unfinished_run_used_no_file_after_its_import(cluster, tmp_path):
-    program = cluster.write("""
-        import os, threading, time
-        import drumline as dl
-        from drumline.runtime.reruns.job_log import job_log_of
-        from drumline.training.reruns.stored import stored_runs_of
-
-        def fit(gang):
-            versions = set()
-            for epoch in gang.epochs(1):
-                for _ in epoch.batches(2):
-                    if gang.step > 1:
-                        versions.add(__import__("fern").VERSION)
-                    while gang.step == 7 and not dl.runtime.context.current_worker().caller.attempt:
-                        time.sleep(0.02)
-            return versions
-
-        def fail_once_saved_and_noted(runs):
-            while True:
-                try:
-                    dl.load_checkpoint("half", running=True), runs.present[0].uses.builds["fern"], os._exit(3)
-                except (dl.ResumeError, LookupError):
-                    time.sleep(0.02)
-
-        if os.environ["DRUMLINE_ATTEMPT"] == "0":
-            runs = stored_runs_of(job_log_of(dl.connect()))
-            threading.Thread(target=fail_once_saved_and_noted, args=[runs]).start()
-        print(dl.train(fit, dl.range(20), workers=1, name="half", checkpoint_every=4).values)
-    """)
-    for says in "older", "new":
-        python = environment(tmp_path / "env", wheel(tmp_path, "1.0", says=says))
-        job = cluster.cli("submit", "--key=k", "--python", python, program, check=False)
-    assert "the library fern has changed" in job.output and "[{'new'}]" in job.output
-
-
-def test_a_retry_does_again_what_was_done_with_a_large_file_that_has_kept_its_size_and_time(cluster):
-    program = cluster.write("""
-        import drumline as dl
-        print(dl.train(lambda _: open("side").read(3), workers=1, name="side").values)
-        raise SystemExit(3)
-    """)
-    for text in "old", "new":
-        (cluster.work / "side").write_text(text)
-        os.truncate(cluster.work / "side", 17 << 20)
-        os.utime(cluster.work / "side", (1, 1))
-        assert f"['{text}']" in cluster.cli("submit", "--key=k", program, check=False).output
+    refused = submit("2.0")
+    assert refused.returncode and "trained with" not in refused.output, refused.output
+    assert "trained with ['1.0']" in submit("1.0").output
 
 
 def test_a_list_that_cannot_be_built_fails_only_its_job(shared_cluster, tmp_path):

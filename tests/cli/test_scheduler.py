@@ -22,10 +22,19 @@ NIGHT = """
                     raise RuntimeError("a bad night")
         return total[0]
 
-    print("id", dl.once("id", lambda: uuid.uuid4().hex))
     workers, every = map(int, sys.argv[1:])
     options = {"workers": workers, "min_workers": 1, "checkpoint_every": every, "max_restarts": 0}
-    print("total", dl.train(fit, dl.range(20_000), name="night", **options).values[0])
+    dl.step(lambda: uuid.uuid4().hex, repeatable=True, name="id")
+
+    @dl.step(repeatable=True)
+    def train(id):
+        print("first id", id)
+        return dl.later(dl.train, fit, dl.range(20_000), name="night", **options)
+
+    @dl.step(repeatable=True)
+    def report(id, train):
+        print("id", id)
+        print("total", train.values[0])
 """
 
 
@@ -55,7 +64,7 @@ def test_a_retry_goes_on_from_the_checkpoint_and_a_second_trains_nothing(cluster
     retry, again = (c.cli("submit", "--key=monday", *words) for _ in range(2))
     assert "resumes from step" in retry.stdout and "a bad night" not in retry.stdout
     assert again.stdout == retry.stdout and "has finished" in again.stderr
-    assert said(retry, "id") == said(first, "id")
+    assert f"first {said(retry, 'id')}" == said(first, "first id")
     assert [gang["state"] for gang in c.status()["gangs"]] == ["finished"]
     assert said(retry, "total") == said(c.cli("submit", "--key=tuesday", *words), "total")
 

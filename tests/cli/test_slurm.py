@@ -58,15 +58,14 @@ def fit(gang):
             if gang.step == 15 and os.environ.get("HOLD") and not os.environ.get("SLURM_RESTART_COUNT"):
                 time.sleep(600)
 
-def is_saved():
-    try:
-        return bool(dl.load_checkpoint(sys.argv[1]))
-    except dl.ResumeError:
-        return False
+@dl.step(repeatable=True)
+def train(name=sys.argv[1]):
+    return dl.later(dl.train, fit, dl.range(400), workers=4, name=name, checkpoint_every=4)
 
-dl.train(fit, dl.range(400), workers=4, name=sys.argv[1], resume=is_saved(), checkpoint_every=4)
-print("total", dl.load_checkpoint(sys.argv[1]).state["total"][0].hex())
-sys.exit(0 if os.environ.get("HOLD") else 7)
+@dl.step(repeatable=True)
+def report(name=sys.argv[1]):
+    print("total", dl.load_checkpoint(name).state["total"][0].hex())
+    return dl.stop(0 if os.environ.get("HOLD") else 7)
 """
 
 
@@ -198,20 +197,46 @@ def begin(gang):
     for epoch in gang.epochs(1):
         gang.all_reduce(np.ones(1))
 
+step, history = dl.step(repeatable=True), f"{day}/history"
+
 if day == "clean":
     for name in "clean", "requeued":
-        dl.train(begin, workers=1, name=name)
-print("drew", random.random())
-dl.once("mail", lambda: open(f"{day}/mails", "a").write("sent"))
-history = f"{day}/history"
-dl.concat([dl.read_parquet(history), dl.read_parquet("today.parquet")]).write_parquet(history, overwrite=True)
-stage("appended")
-dl.read_parquet(history).with_columns(x=pl.col("id") * 2).write_parquet(f"{day}/features")
-dl.train(fit, dl.read_parquet(f"{day}/features"), workers=2, name=day, init_from=day, checkpoint_every=4)
-stage("trained")
-total = float(dl.load_checkpoint(day).state["total"][0])
-dl.read_parquet(history).with_columns(score=pl.col("id") * total).write_parquet(f"{day}/scores")
-stage("scored")
+        dl.step(lambda name=name: dl.later(dl.train, begin, workers=1, name=name), name=f"first {name}")
+
+@step
+def drawn():
+    return random.random()
+
+@dl.step
+def mail():
+    open(f"{day}/mails", "a").write("sent")
+
+@step
+def append():
+    both = dl.concat([dl.read_parquet(history), dl.read_parquet("today.parquet")])
+    return dl.later(both.write_parquet, history, overwrite=True)
+
+@step
+def features(drawn):
+    print("drew", drawn), stage("appended")
+    rows = dl.read_parquet(history).with_columns(x=pl.col("id") * 2)
+    return dl.later(rows.write_parquet, f"{day}/features")
+
+@step
+def train():
+    rows = dl.read_parquet(f"{day}/features")
+    return dl.later(dl.train, fit, rows, workers=2, name=day, init_from=day, checkpoint_every=4)
+
+@step
+def score():
+    stage("trained")
+    total = float(dl.load_checkpoint(day).state["total"][0])
+    scores = dl.read_parquet(history).with_columns(score=pl.col("id") * total)
+    return dl.later(scores.write_parquet, f"{day}/scores")
+
+@step
+def end(drawn):
+    print("drew", drawn), stage("scored")
 """
 
 

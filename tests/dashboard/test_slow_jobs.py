@@ -165,7 +165,7 @@ def test_the_morning_after_a_timeout(make_cluster, page):
     expect(page.locator("#tasks")).to_contain_text("<b>asking</b> the geocoder")
 
     (cluster.work / "answer").touch()
-    cluster.cli(*submit)
+    cluster.cli(*submit, "--redo=program")
     [job] = cluster.json("jobs")
     assert before["started_at"] == job["started_at"] < before["ended_at"] < job["retried_at"]
     expect(page.locator("#jobs")).to_contain_text(re.compile("finished.*last try"))

@@ -1,6 +1,5 @@
 """Programs that commit to their own tables, or whose tables are mended or restored between tries."""
 
-import polars as pl
 import pytest
 
 from tests.data.lake.test_snapshots import HEAD
@@ -17,152 +16,35 @@ def die_once():
         os.kill(os.getpid(), signal.SIGKILL)
 """
 
-FILLED_IN_A_LOOP = """
-while total(read()) < 1600:
-    append(1)
-    if deltalake.DeltaTable(HERE / "t").version() == 2:
-        die_once()
-print("total", total(read()))
-"""
-
-APPENDED_IF_MISSING = """
-def append_and_lose_program(gang):
-    append(2)
-    if is_first("died"):
-        os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
-        signal.pause()
-
-def merge(value):
-    rows = pl.DataFrame({{"id": range(400), "n": value}}).to_arrow()
-    merging = deltalake.DeltaTable(HERE / "t").merge(rows, "s.n < t.n", "s", "t")
-    merging.when_not_matched_insert_all().execute()
-
-if is_first("begun"):
-    os.symlink(str(os.getpid()), HERE / "driver")
-if not read().filter(pl.col("n") == 2).count():
-    {}
-die_once()
-print("total", total(read()))
-"""
-APPENDERS = {
-    "delta": ("delta", "append(2)"),
-    "iceberg": ("iceberg", "append(2)"),
-    "task": ("iceberg", "dl.get(dl.remote(append).remote(2))"),
-    "gang": ("delta", "dl.train(append_and_lose_program, workers=1, max_restarts=0)"),
-    "merge": ("delta", "merge(2)"),
-}
-NEWEST = {
-    "delta": 'dl.read_delta(HERE / "t", version=deltalake.DeltaTable(HERE / "t").version())',
-    "iceberg": 'dl.read_iceberg(t:=catalog().load_table("db.t"), snapshot_id=t.snapshots()[-1].snapshot_id)',
-}
-
-CHILD = """
-import subprocess, types
-
-COMMAND = [sys.executable, "-c", f'''
-import polars as pl
-pl.DataFrame(dict(id=range(400), n=int(input()))).write_delta("{HERE}/t", mode="append")
-''']
-
-def by_child():
-    subprocess.run(COMMAND, input=b"2")
-
-def by_ranks_child(gang):
-    by_child()
-    if is_first("died"):
-        os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
-        signal.pause()
-
-if is_first("begun"):
-    os.symlink(str(os.getpid()), HERE / "driver")
-"""
-# Taken before any guard is in place, so that it commits as native code or another program would.
-UNSEEN = """
-import socket
-from pyiceberg.table import Transaction
-
-WRITERS = [(deltalake.table.RawDeltaTable, "write"), (Transaction, "append")]
-OWNER, NAME = WRITERS[KIND == "iceberg"]
-
-def append_unseen(value, unguarded=getattr(OWNER, NAME)):
-    setattr(OWNER, NAME, unguarded)
-    append(value)
-
-def connect():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        socket.create_connection(server.getsockname()).close()
-"""
-APPENDED_BY_ANOTHER = """
-{}
-if not read().filter(pl.col("n") == 2).count():
-    {}
-die_once()
-{}
-"""
-OTHER_WRITERS = {
-    "child": ("delta", "", "by_child()", 'print("total", total(read()))'),
-    "rank's child": ("delta", "", "dl.train(by_ranks_child, workers=1, max_restarts=0)", ""),
-    "earlier child": ("delta", "p = subprocess.Popen(COMMAND, stdin=-1)", 'p.communicate(b"2")', ""),
-    "engine": ("delta", UNSEEN + 'sys.modules["pyspark"] = types.ModuleType("e")', "append_unseen(2)", ""),
-    "server": ("iceberg", UNSEEN, "connect(), append_unseen(2)", ""),
-}
-
-ONLY_READ = """
-import subprocess
-
-subprocess.run("true")
-connect()
-rows = read()
-append_unseen(1)
-die_once()
-with subprocess.Popen("true"):
-    subprocess.run("true")
-append_unseen(1)
-is_first("fault")
-result = dl.train(fit, rows, workers=1)
-connect()
-print("totals", total(rows), result.values[0], total(read()))
-"""
-
-REWRITTEN = """
-overwrite(2 * total(read()) // 400)
-die_once()
-for _ in range(2):
-    pl.DataFrame({"n": [1]}).write_delta(HERE / "other", mode="append")
-print("total", total(read()))
-"""
-
-MENDED = """
-rows = read()
-rows.write_parquet(HERE / "out", overwrite=True)
-if is_first("mended"):
-    overwrite(2)
-    sys.exit("planned")
-if is_first("changed again"):
-    overwrite(3)
-die_once()
-print("totals", total(rows), total(dl.read_parquet(HERE / "out")))
-"""
 
 UNFINISHED = """
 def fault():
     overwrite(2)
     raise RuntimeError("planned")
 
-rows = read()
-result = dl.train(fit, rows, workers=2, checkpoint_every=2, max_restarts=0)
-die_once()
-print("totals", total(rows), result.values[0])
+@dl.step(repeatable=True)
+def run():
+    return dl.later(dl.train, fit, read(), workers=2, checkpoint_every=2, max_restarts=0)
+
+@dl.step(repeatable=True)
+def report(run):
+    print("total", run.values[0])
 """
 
 ADDED = """
-if is_first("out"):
-    pl.DataFrame({"id": range(400), "n": 0}).write_parquet(HERE / "out/old.parquet")
-dl.concat([dl.read_parquet(HERE / "out"), read()]).write_parquet(HERE / "out", overwrite=True)
-if is_first("grown"):
-    append(2)
-    sys.exit("planned")
-print("total", total(dl.read_parquet(HERE / "out")))
+pl.DataFrame({"id": range(400), "n": 0}).write_parquet(HERE / "out/old.parquet", mkdir=True)
+
+@dl.step(repeatable=True)
+def add():
+    both = dl.concat([dl.read_parquet(HERE / "out"), read()])
+    return dl.later(both.write_parquet, HERE / "out", overwrite=True)
+
+@dl.step(repeatable=True)
+def report():
+    if is_first("grown"):
+        append(2)
+        raise RuntimeError("planned")
+    print("total", total(dl.read_parquet(HERE / "out")))
 """
 
 RESTORED = """
@@ -218,32 +100,16 @@ def submitter(shared_cluster, tmp_path):
     return of
 
 
-def test_a_loop_that_skips_finished_rounds_gets_no_earlier_rounds_snapshot(submitter):
-    assert "total 1600" in submitter(FILLED_IN_A_LOOP)()
-
-
-def test_a_retry_reads_the_mended_table_and_keeps_that_snapshot(submitter):
-    submit = submitter(MENDED, "--key", "mended")
-    assert "planned" in submit()
-    assert "totals 800 800" in submit()
-
-
 def test_a_retry_keeps_the_snapshot_of_an_unfinished_run(submitter):
     submit = submitter(UNFINISHED, "--key", "unfinished")
-    assert "planned" in submit()
-    assert "totals 400 400" in submit()
-
-
-def test_a_retry_keeps_the_snapshot_of_a_finished_append(submitter):
-    submit = submitter(ADDED, "--key", "added")
     assert "planned" in submit()
     assert "total 400" in submit()
 
 
-@pytest.mark.xfail(strict=True, reason="a retry that sends anything new reads the newest snapshot")
-def test_a_retry_with_another_variable_keeps_the_snapshot_of_a_finished_append(submitter):
-    assert "planned" in submitter(ADDED, "--key", "varied")()
-    assert "total 400" in submitter(ADDED, "--key", "varied", "--env", "VERBOSE=1")()
+@pytest.mark.parametrize("options", [[], ["--env=VERBOSE=1"]])
+def test_a_retry_keeps_a_finished_append(submitter, tmp_path, options):
+    assert "planned" in submitter(ADDED, "--key", tmp_path.name)()
+    assert "total 400" in submitter(ADDED, "--key", tmp_path.name, *options)()
 
 
 def test_a_run_does_not_resume_on_other_rows_with_its_versions_number(submitter):
@@ -252,39 +118,13 @@ def test_a_run_does_not_resume_on_other_rows_with_its_versions_number(submitter)
     assert "Put back what it began with" in submit()
 
 
-@pytest.mark.parametrize("way", APPENDERS)
-def test_a_restarted_program_does_not_append_twice(submitter, way):
-    kind, call = APPENDERS[way]
-    program, key = APPENDED_IF_MISSING.format(call), ("--key", f"append-{way}")
-    assert "may include the one that this job is about to make" in submitter(program, *key, kind=kind)()
-    as_advised = program.replace("read().filter", NEWEST[kind] + ".filter")
-    assert "total 1200" in submitter(as_advised, *key, kind=kind)()
-
-
-@pytest.mark.parametrize("way", OTHER_WRITERS)
-def test_a_job_stops_before_another_process_repeats_its_append(submitter, tmp_path, way):
-    kind, before, call, after = OTHER_WRITERS[way]
-    said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, after), kind=kind)()
-    assert "could be made twice" in said and "total 2000" not in said
-    assert sum(pl.read_parquet(each).filter(n=2).height for each in tmp_path.rglob("*.parquet")) == 400
-
-
-def test_so_it_does_if_that_process_has_outlived_the_child_that_started_it(submitter):
-    before = 'COMMAND[-1] = "import os; os.fork() and os._exit(0)" + COMMAND[-1]'
-    call = 'p = subprocess.Popen(COMMAND, stdin=-1, stdout=-1); p.wait(), p.communicate(b"2")'
-    said = submitter(CHILD + APPENDED_BY_ANOTHER.format(before, call, 'print("total", total(read()))'))()
-    assert "could be made twice" in said
-
-
+@pytest.mark.parametrize("ending", ["add()", "dl.step(add)"], ids=["program", "step"])
 @BOTH_KINDS
-def test_a_restarted_program_ends_well_while_others_append(submitter, kind):
-    said = submitter(UNSEEN + ONLY_READ, kind=kind, check=True)()
-    assert "which is not the newest" in said and "totals 400 400 1600" in said
-
-
-@BOTH_KINDS
-def test_a_restarted_program_rewrites_its_table_once_and_appends_to_others(submitter, kind):
-    assert "total 800" in submitter(REWRITTEN, kind=kind)()
+def test_a_commit_of_code_that_is_lost_is_not_made_twice(submitter, tmp_path, kind, ending):
+    program = f"def add():\n    append(2), die_once()\n{ending}"
+    for _ in "the night", "its retry":
+        assert "--redo" in submitter(program, "--key", tmp_path.name, kind=kind)()
+    assert "total 1200" in submitter("print('total', total(read()))", kind=kind)()
 
 
 @BOTH_KINDS

@@ -52,16 +52,18 @@ if is_first("made"):
 
 RESTARTED = """
 def fault():
+    overwrite(2)
     os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
     signal.pause()
 
-rows = read()
-before = total(rows)
-if is_first("changed"):
+@dl.step(repeatable=True)
+def run():
     os.symlink(str(os.getpid()), HERE / "driver")
-    overwrite(2)
-result = dl.train(fit, rows, workers=2, checkpoint_every=2)
-print("totals", before, result.values[0], total(rows), total(read()))
+    return dl.later(dl.train, fit, read(), workers=2, checkpoint_every=2)
+
+@dl.step(repeatable=True)
+def report(run):
+    print("totals", run.values[0], total(read()))
 """
 
 RESUMED = """
@@ -91,10 +93,9 @@ assert total(rows) == 400
 pytestmark = pytest.mark.parametrize("kind", ["delta", "iceberg"])
 
 
-def test_a_restarted_job_has_its_snapshot_and_a_new_call_the_newest(shared_cluster, tmp_path, kind):
+def test_a_stored_run_has_its_snapshot_and_a_new_call_the_newest(shared_cluster, tmp_path, kind):
     done = shared_cluster.cli("submit", shared_cluster.write(HEAD + RESTARTED), "--", tmp_path, kind)
-    assert "totals 400 400 400 800" in done.stdout
-    assert "which is not the newest" in done.stdout
+    assert "totals 400 800" in done.stdout
 
 
 def test_a_resumed_run_has_its_snapshot_or_names_it(shared_cluster, tmp_path, kind):
