@@ -1,11 +1,16 @@
 """Disks that an earlier build wrote still open, and their run resumes."""
 
 import json
+import shutil
+from pathlib import Path
 
+import msgspec
 import pytest
 
-from tests.formats.kept import CONTROLLERS, PROGRAM, put_back, up_with_kept_token
-from tests.training.restarting import answer_of
+from tests.formats.kept import CONTROLLERS, HERE, NODES, PROGRAM, put_back, up_with_kept_token
+
+KINDS = "call-notes", "job-notes", "kept-note", "left-out-note", "stored-calls", "warm-runs", "write-notes"
+OLD_NOTES = [path for kind in (*KINDS, "workers-write") for path in sorted(HERE.glob(f"{kind}-*"))]
 
 
 def kept_cluster(make_cluster, store, release):
@@ -34,22 +39,65 @@ def test_a_run_of_the_last_release_resumes_with_the_bits_of_a_straight_run(make_
     assert [rank[1:] for rank in resumed] == [rank[1:] for rank in straight]
 
 
+LOAD = """
+    import drumline as dl
+    kept = dl.load_checkpoint("kept", running=True)
+    print(dl.load_checkpoint("teacher").state["weight"], kept.run, kept.step)
+"""
+
+
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
-def test_a_half_finished_job_goes_on_with_its_runs_and_records(make_cluster, release):
+def test_a_half_finished_job_stops_and_keeps_its_runs(make_cluster, release):
     put_back("job", release, cluster := up_with_kept_token(make_cluster(up=False)))
     cluster.cli("confirm-records")
-    done = cluster.cli("logs", "--follow", "j1")
-    assert "resumes from step 20" in done.output
-    began_at = 0 if release == "0.6.0" else 20  # From that release on, set-up's first values are saved.
-    assert json.loads(done.stdout.splitlines()[-1]) == [began_at, 3 * sum(range(250)) * 3 * 2, "r1", "r2"]
+    ended = cluster.cli("logs", "--follow", "j1", check=False)
+    assert ended.returncode == 75 and "--redo program" in ended.stdout.splitlines()[-1]
+    assert cluster.run(LOAD).stdout == "[3] r2 20\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release noted no writes")
-def test_a_job_of_0_2_0_passes_over_its_finished_write(cluster):
-    program = """answer_refusals()
-if not again:  # As 0.2.0 did, it leaves the files and nothing else.
-    pl.DataFrame({"id": [0]}).write_parquet(top / "out/part-00000.parquet", mkdir=True)
-lose_machine()
-dl.range(1).write_parquet(top / "out"), answer("it went on")
+@pytest.mark.parametrize("kept", ["disks", "backup"])
+def test_a_night_of_0_7_0_opens_whole_and_ends_by_the_upgrade_steps(make_cluster, kept):
+    cluster = make_cluster(up=False)
+    shutil.unpack_archive(HERE / "night-0.7.0.tar.gz", old := cluster.work / "old", filter="data")
+    for name in "backup", "tables":
+        (old / "work" / name).rename(cluster.work / name)
+    if kept == "backup":
+        up_with_kept_token(cluster, backup=cluster.work / "backup")
+    else:
+        up_with_kept_token(cluster).wipe("c0", *NODES)
+        shutil.copytree(old / "cluster", cluster.dir, dirs_exist_ok=True)
+        cluster.down(), cluster.up(backup=cluster.work / "backup"), cluster.cli("confirm-records")
+    source = (HERE / "night_program.py").read_text()
+    submit = "submit", "--key=night", cluster.write(source, "night_program.py")
+    stopped = cluster.cli(*submit, check=False)
+    assert stopped.returncode == 75 and "--redo program" in stopped.output, stopped.output
+    assert cluster.run(LOAD).stdout == "[3] r2 20\n"
+
+    rest = """
+append(4)
+print("tables", *(sorted(dl.read_parquet(f"tables/{each}").collect()["id"]) for each in ("trips", "scores")))
+print("total", train(resume=True).values[0])
 """
-    assert answer_of(cluster, program) == ["it went on"]
+    cluster.write(source.partition("if __name__")[0] + rest, "night_program.py")
+    output = cluster.cli(*submit, "--redo=program").output
+    assert "tables [0, 1, 2, 3, 4] [0, 0, 1, 1]" in output
+    assert "resumes from step 20" in output and f"total {3 * sum(range(250))}" in output
+
+
+def test_steps_go_on_beside_every_note_of_earlier_releases(make_cluster):
+    notes = []
+    for stored in map(Path.read_bytes, OLD_NOTES):
+        is_list = isinstance(msgspec.msgpack.decode(stored), list)
+        notes += map(bytes, msgspec.msgpack.decode(stored, type=list[msgspec.Raw]) if is_list else [stored])
+    program = f"""
+        import drumline as dl
+        from drumline.protocol.call_messages import NoteCall
+
+        session = dl.connect()
+        for index, note in enumerate({notes}, 1000):
+            session.run(session.leader.call(NoteCall(session.caller, index, note)))
+        dl.step(lambda: 7, name="first")
+        dl.step(lambda first: print("got", first), name="second")
+    """
+    cluster = make_cluster(nodes=2)
+    assert len(notes) > 50 and "got 7" in cluster.cli("submit", cluster.write(program)).stdout

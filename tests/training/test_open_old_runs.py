@@ -1,4 +1,4 @@
-"""Open bugs of runs and jobs that an earlier release began."""
+"""Open bugs of runs that an earlier release began."""
 
 from functools import partial
 
@@ -7,7 +7,6 @@ import pytest
 
 import drumline as dl
 from tests.training.programs import crash_once_saved
-from tests.training.restarting import answer_of
 from tests.training.test_edited_constants import as_release_4
 from tests.training.test_open_bugs import known, train
 
@@ -39,31 +38,3 @@ def test_a_run_with_the_compilers_settings_of_0_6_0_goes_on(connected):
                 weights += kernel(torch.ones(2 + gang.step)).item()
 
     train(fit, "compiled", 1)
-
-
-@known("a first call of once now reseeds Polars, whose state cannot be read")
-def test_a_job_of_0_6_0_draws_the_same_sample_in_an_unfinished_once(cluster):
-    program = """
-from drumline.runtime.reruns import generators
-if not again:
-    generators.states = dict
-
-def draw():
-    with open(top / "samples", "a") as samples:
-        print(pl.Series(range(1000)).sample(9).to_list(), file=samples)
-    lose_machine()
-
-dl.once("sample", draw), answer(len(set((top / "samples").read_text().splitlines())))
-"""
-    assert answer_of(cluster, program) == [1]
-
-
-@known("0.2.0 left no notes or receipts")
-def test_a_job_without_notes_does_not_repeat_its_rewrite(cluster):
-    program = """
-if not again:
-    pl.select(v=2).write_parquet(top / "doubled/part-0.parquet", mkdir=True), lose_machine()
-dl.read_parquet(top / "doubled").select(c("v") * 2).write_parquet(top / "doubled", overwrite=True)
-answer(pl.read_parquet(top / "doubled/*.parquet").item())
-"""
-    assert answer_of(cluster, program) == [2]
