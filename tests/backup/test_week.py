@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import signal
 from pathlib import Path
 
@@ -12,24 +11,9 @@ EXAMPLE = Path(__file__).parents[2] / "examples/recurring"
 DAYS = [f"2027-01-{day:02}" for day in range(5, 12)]
 REJECTED = {"2027-01-09", "2027-01-10"}  # Their windows hold the broken day.
 
-# Runs the example, with slow steps while a file exists, so that each fault lands in the middle of training.
-SLOWED = """
-    import functools, os, time
-    import drumline as dl
-    import night
-
-    def slowed(fit, gang):
-        def report(report=gang.report, **numbers):
-            time.sleep(0.2 * (gang.step > 20 and os.path.exists(os.environ["SLOW"])))
-            report(**numbers)
-
-        gang.report = report
-        return fit(gang)
-
-    train = dl.train
-    dl.train = lambda fit, *data, **options: train(functools.partial(slowed, fit), *data, **options)
-    night.main()
-"""
+# The example gets slow steps while a file exists, so that each fault lands in the middle of training.
+REPORT = "gang.report(loss="
+SLOWED = "__import__('time').sleep(0.2 * (gang.step > 20 and os.path.exists(os.environ['SLOW']))), "
 URGENT = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=6).values)"
 
 
@@ -46,11 +30,12 @@ class Week:
         if last:
             self.cluster.with_token_of(last)
         self.cluster.up(nodes=3, slots=2, backup=self.backup)
-        shutil.copy(EXAMPLE / "night.py", self.cluster.work)
-        self._program = self.cluster.write(SLOWED, "slowed.py")
+        source = (EXAMPLE / "night.py").read_text()
+        assert REPORT in source
+        self._program = self.cluster.write(source.replace(REPORT, SLOWED + REPORT), "night.py")
 
     def submit(self, day):
-        options = f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
+        options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
         arguments = day, self._logs, self.models, "--window=2"
         return self.cluster.start_cli("submit", *options, self._program, "--", *arguments)
 
@@ -104,7 +89,7 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.drain(week.wait_for_run(DAYS[0], lambda run: run["members"])["members"][0]["node"])
     week.drain(week.cluster.json("jobs")[0]["node"])
     week.finish(DAYS[0], night)
-    assert week.cluster.json("jobs")[0]["attempt"] > 0
+    assert week.cluster.json("jobs")[0]["attempt"] > 4  # The program and its four steps, and one that moved.
 
     # The scheduler stops the night and retries it, and then retries it once too often.
     night = week.begin(DAYS[1])

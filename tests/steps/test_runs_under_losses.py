@@ -102,7 +102,7 @@ def test_a_block_that_the_lost_driver_left_in_another_form_is_not_read(make_clus
         if "drumline.start" in sys.orig_argv:
             from drumline.data.block_stream import BlockStream
             is_compressed = os.path.exists("{cluster.work}/lost program") != {is_compressed_first}
-            BlockStream._raw_bytes = lambda _: 0 if is_compressed else 2**40  # As the live nodes decide.
+            BlockStream._raw_bytes = lambda _, size=0 if is_compressed else 2**40: size  # As nodes decide.
     """
     program = """
 def wide(ids):
