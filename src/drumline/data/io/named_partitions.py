@@ -3,11 +3,12 @@
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any, Self
 
 import polars as pl
 
-from drumline.data.io.hive import as_text, folder_name, partition_of, partition_values
+from drumline.data.io.hive import as_text, folder_name, partition_of, partition_values, typed_texts
 from drumline.data.io.leftovers import is_partition
 from drumline.errors import InputError, PlanError
 
@@ -44,7 +45,9 @@ class NamedPartitions:
         for key, dtype in self.types.items():
             wanted = self._values(key, dtype)
             own = {f: name for f in found for name in f.split("/") if key in partition_of(name)}
-            values = {name: _value_in(name, key, dtype) for name in set(own.values())}
+            values = {
+                name: _value_in(name, key, dtype) for name in _candidates(set(own.values()), dtype, wanted)
+            }
             fitting = {name for name, value in values.items() if value and wanted.issuperset(value)}
             found = {folder for folder, name in own.items() if name in fitting}
         return found
@@ -76,6 +79,15 @@ def last_partitions(path: str) -> list[str]:
     return [*last_partitions(above), name] if above and is_partition(name) else []
 
 
+def _candidates(names: set[str], dtype: pl.DataType, wanted: set[object]) -> Iterable[str]:
+    """Without those that plainly have other values. Parsing each alone takes seconds for years of days."""
+    texts = {name: text for name in names for text in partition_of(name).values()}
+    with suppress(pl.exceptions.PolarsError, ValueError):
+        values = typed_texts(set(texts.values()), dtype)
+        return [name for name, text in texts.items() if not text or values[text] in wanted]
+    return names
+
+
 def _column_of(operator: str, key: object, values: object) -> pl.Series:
     if isinstance(key, str) and isinstance(values, Iterable) and not isinstance(values, str | bytes):
         with suppress(TypeError, ValueError, OverflowError, pl.exceptions.PolarsError):
@@ -85,9 +97,10 @@ def _column_of(operator: str, key: object, values: object) -> pl.Series:
     raise PlanError(f"{operator}: partitions needs a list of values of one type for {key!r}, not {values!r}.")
 
 
-def _value_in(name: str, key: str, dtype: pl.DataType) -> list[object] | None:
-    """In a list, and in a form that is equal for equal values. None if the name has none of that type."""
+@lru_cache(maxsize=1 << 16)  # Each frame of a write is compared with all the named values.
+def _value_in(name: str, key: str, dtype: pl.DataType) -> tuple[object] | None:
+    """In a tuple, and in a form that is equal for equal values. None if the name has none of that type."""
     with suppress(InputError):
         [value] = partition_values(name, {key: dtype})
-        return [as_text(value).item()]
+        return (as_text(value).item(),)
     return None
