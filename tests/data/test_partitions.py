@@ -1,5 +1,6 @@
 """Partitions are added, replaced and dropped by name, and one that is lost stops the queries that need it."""
 
+import errno
 import shutil
 from datetime import date, datetime
 from pathlib import Path
@@ -10,6 +11,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data.io.destination import Destination
 from drumline.data.output_folder import Folder
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
@@ -215,6 +217,34 @@ def test_a_partition_may_be_replaced_by_hand_and_renamed_with_one_call(tmp_path)
     assert table.ids(day == 7) == [1] and table.ids() == [0, 1, 2]
     table.lose("/day=7")
     with pytest.raises(dl.InputError, match="day=7 has none"):
+        table.ids()
+
+
+@pytest.mark.parametrize("cause", [errno.EACCES, errno.EROFS])
+def test_a_partition_is_written_though_its_tables_folder_is_closed_to_the_writer(
+    tmp_path, monkeypatch, cause
+):
+    def write(files, path, data, perform=Destination.write):
+        if Path(path).parent == tmp_path:
+            raise OSError(cause, "refused")
+        perform(files, path, data)
+
+    monkeypatch.setattr(Destination, "write", write)
+    (table := Table(tmp_path)).write([1], below="/day=1")
+    assert table.ids() == [1]
+
+
+def test_a_training_loop_writes_a_partition_in_each_epoch(tmp_path):
+    def fit(gang):
+        for number, epoch in enumerate(gang.epochs(2)):
+            for _ in epoch.batches(2):
+                pass
+            dl.range(1).write_parquet(tmp_path / f"day={number}")
+
+    dl.train(fit, dl.range(4), workers=1)
+    (table := Table(tmp_path)).lose("/day=0")
+    assert table.ids(day == 1) == [0]
+    with pytest.raises(dl.InputError, match="day=0 has none"):
         table.ids()
 
 

@@ -7,10 +7,11 @@ Markers enter before the verdict, so that no library shows the old rows of a wri
 """
 
 import contextlib
+import errno
 import os
 import re
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -265,7 +266,7 @@ class Staging:
     def _leave_slips_above(self, write: WriteId, has_files: bool) -> None:
         """In the tables of which this folder is a partition, if the user may write there."""
         for slip in slips_for(self.table, write, 0) if has_files else ():
-            with contextlib.suppress(PermissionError, BadKeysError):
+            with _unless_forbidden():
                 others = (slip_at(path) for path in self.files.paths_starting(slip.folder, SLIP))
                 if not any(each and each.name is not None and each.is_of(slip.partition) for each in others):
                     self.files.write(slip.path, b"")
@@ -350,6 +351,15 @@ class Staging:
 
     def _path_of(self, name: str) -> str:
         return f"{self.path}/{name}"
+
+
+@contextlib.contextmanager
+def _unless_forbidden() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not isinstance(error, PermissionError | BadKeysError) and error.errno != errno.EROFS:
+            raise
 
 
 def staging_of(files: Destination, marker: str) -> Staging | None:
