@@ -38,3 +38,8 @@ Counting only the first write's own partitions would refuse every sound table in
 
 The first idea was to add the keys at the end of a path to whatever is read there. That would silently give a further column to each program that writes `out/day=2` and reads it back, and would change the
 fingerprints of half-finished runs. So a folder still reads back with the columns that were written to it. But no writer now stores a key in the file, and files that are read together take a key from their folders if any of them has it.
+
+## Its cost
+
+On a disk, on a busy host, one or two runs each. Replacing one day takes 0.2 s in a table of 10 days, and 0.7 to 1.1 s in one of 2,000. That was 7 to 12 s while each folder's name was parsed by itself.
+Naming all 2,000 takes 32 to 41 s, against 12 to 21 s for the first write, since each process parses each named value once. A filtered read of that table takes 1.0 to 1.6 s, against 1.0 s in 0.7.0.

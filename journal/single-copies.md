@@ -15,3 +15,6 @@ What remains is the upload of a process that was paused before it completed. Who
 An upload that has bytes had its note before the source was deleted. So deleting the sources, and then aborting all that have notes, leaves none that can land.
 
 Markers, slips and receipts are still plain copies. A late one of those can cause a refusal, and no wrong rows. The slips that told late rows from restored ones are no longer written, and are read only in old tables.
+
+**Its cost.** On SeaweedFS over loopback, on a busy host, a write of 200 tiny files took 5.8 to 6.7 s against 2.5 to 2.6 with plain copies, and one of a single file 0.5 to 0.6 s either way (three alternating runs each, without a first that started the cluster).
+The further 17 ms a file are requests that the program makes. From 256 files on, the executors share them.
