@@ -1,0 +1,77 @@
+"""What a job stores is sealed, belongs to one build, and goes when the job cannot go on."""
+
+import contextlib
+import secrets
+import sqlite3
+
+import pytest
+
+from drumline.errors import ResumeError
+from drumline.runtime import stored
+from tests.steps.night import Night
+from tests.support.waiting import wait_for
+
+KEEPS_A_SECRET = """
+    password = open("password").read()
+    ballast = os.urandom(2_000_000)
+
+    @dl.step
+    def first():
+        return password[::-1]
+
+    @dl.step(repeatable=True)
+    def second(first):
+        assert os.path.exists("mended")
+        tally(text=[first[::-1] == password, len(ballast)])
+"""
+
+
+def failed_night(cluster, folder, *options):
+    night = Night(cluster, folder).write(KEEPS_A_SECRET)
+    (folder / "password").write_text(secrets.token_hex(16))
+    assert night.submit(*options) == 1
+    (folder / "mended").touch()
+    return night
+
+
+def bytes_of_calls(cluster):
+    (path,) = cluster.disk("c0").rglob("records.sqlite")
+    with contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as records:
+        return records.execute("SELECT total(length(value)) FROM records WHERE key LIKE 'call/%'").fetchone()[
+            0
+        ]
+
+
+def test_it_is_sealed_and_needs_its_token_on_a_rebuilt_cluster(make_cluster, tmp_path):
+    first = make_cluster(backup=tmp_path / "backup")
+    night = failed_night(first, tmp_path / "night")
+    first.down()
+    password = night.text("password").encode()
+    for path in (*first.dir.rglob("*"), *(tmp_path / "backup").rglob("*")):
+        data = path.read_bytes() if path.is_file() else b""
+        assert password not in data and password[::-1] not in data, path
+
+    night.cluster = make_cluster(backup=tmp_path / "backup")
+    assert night.submit() == 1
+    assert "DRUMLINE_OLD_TOKEN" in night.output
+    assert night.submit(f"--env=DRUMLINE_OLD_TOKEN={first.token}") == 0
+    assert night.text() == "[True, 2000000]"
+
+
+def test_it_goes_when_its_job_finishes_or_is_abandoned(cluster, tmp_path):
+    night = failed_night(cluster, tmp_path / "finished")
+    assert bytes_of_calls(cluster) > 2_000_000
+    assert night.submit() == 0
+    wait_for(lambda: not bytes_of_calls(cluster), "the finished job's calls to go")
+
+    night = failed_night(cluster, tmp_path / "abandoned", "--series=s")
+    assert night.submit("--series=s", "--key=next", f"--abandon={night.folder}") == 0
+    wait_for(lambda: not bytes_of_calls(cluster), "the abandoned job's calls to go")
+
+
+def test_another_build_does_not_run_it(monkeypatch):
+    monkeypatch.setattr("__main__.__file__", __file__, raising=False)
+    data = stored.store(print, "a step")
+    monkeypatch.setattr(stored, "_BUILD", "Drumline 9.0.0")
+    with pytest.raises(ResumeError, match=r"this is Drumline 9\.0\.0.*--redo program"):
+        stored.load(data)
