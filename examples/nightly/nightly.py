@@ -30,16 +30,22 @@ def fit(gang: dl.Gang, epochs: int):
     return last["loss"]
 
 
-if __name__ == "__main__":
+def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data")
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--epochs", type=int, default=20)
-    args = parser.parse_args()
+    return parser.parse_args()
 
-    dl.connect()
-    rows = feature_rows(args.data)
-    result = dl.train(partial(fit, epochs=args.epochs), rows, workers=args.workers, name="nightly")
+
+def report(result: dl.Result) -> None:
     saved = dl.load_checkpoint("nightly")
     print(f"Trained for {result.steps:,} steps to loss {result.values[0]:.4f}.")
     print(f"The checkpoint of step {saved.step:,} holds {saved.state['weights'].size:,} weights.")
+
+
+if __name__ == "__main__":
+    args = arguments()
+    dl.connect()
+    rows = feature_rows(args.data)
+    report(dl.train(partial(fit, epochs=args.epochs), rows, workers=args.workers, name="nightly"))

@@ -243,14 +243,6 @@ def test_a_file_that_came_during_the_write_is_not_deleted(new_table):
     assert sorted(table.read()) == ["a0", "a0", "c0"]
 
 
-def test_a_write_counts_as_finished_only_while_it_has_all_its_files(new_table):
-    table = new_table()
-    for is_whole in True, False:
-        publish.prepare(CURRENT, table.folder)
-        assert ("a0" in table.folder.whole_writes()) == is_whole
-        table.folder.destination.delete(table.raw()[0])
-
-
 def test_overwrite_refuses_parquet_files_that_it_would_leave(new_table):
     table = new_table()
     for name, data in ("notes.txt", b"notes"), ("empty", b""), ("_metadata", b"PAR1"):

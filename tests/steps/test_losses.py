@@ -6,7 +6,7 @@ from tests.steps.night import Night
 def test_a_plain_program_never_runs_twice_unasked(night):
     night.write("tally(); plus(1).write_parquet('table', overwrite=True); die_once(); tally('rest')")
     assert night.submit() == 75
-    assert "table: written" in night.output
+    assert "table: made" in night.output
     assert night.submit() == 75  # As cron would.
     assert night.submit("--redo", "anounce") == 75
     assert (night.ids(), night.text(), night.text("rest")) == ([0, 1], "x", "")

@@ -84,7 +84,7 @@ def test_kept_steps_must_stay_first(night):
 def test_redo_first_says_that_a_write_was_made(night):
     assert night.write(APPEND).submit(stop_at="before returned a", meanwhile="os._exit(9)") == 9
     assert night.submit("--redo", "a") == 75
-    assert "has made its write" in night.output
+    assert "table has been made" in night.output
     assert night.write(f"{APPEND}  # Edited.").submit("--redo", "program") == 0
     assert night.ids() == [0, 1]
 

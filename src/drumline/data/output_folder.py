@@ -3,11 +3,11 @@
 import contextlib
 import functools
 import os
-from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import polars as pl
+import xxhash
 
 from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.enclosing import Enclosing, table_with_log, upwards
@@ -25,9 +25,10 @@ from drumline.data.io.staging import (
     finish_marked,
     is_uncommitted,
     markers_where,
+    stamp_of,
 )
 from drumline.data.io.storage import absolute_path
-from drumline.data.io.written_names import STAGING, WriteId, marked_by, tag_in, written_by
+from drumline.data.io.written_names import STAGING, marked_by, written_by
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
 
@@ -100,18 +101,15 @@ class Folder:
     def has_receipt(self) -> bool:
         return any(each.folder == self.path for each in self.receipts)
 
-    def whole_writes(self) -> set[str]:
-        """The tags of those whose files are as they left them. Of a whole table, only some can be seen."""
-        sizes = Counter[WriteId | None]()
-        for entry in self.before:
-            sizes[written_by(entry.path)] += entry.size
-        present = (each for each in self.receipts if each.write in sizes)
-        return {e.write.tag for e in present if sizes[e.write] == e.size or len(e.folder) < len(self.path)}
+    def version(self, overwrite: bool) -> str:
+        """Of the files that the write is to delete. It raises what the write would."""
+        stamps = sorted((entry.path, stamp_of(entry)) for entry in self.replaced(overwrite))
+        return xxhash.xxh3_128_hexdigest(ascii(stamps).encode())
 
-    def needless_receipts(self, own_tags: Collection[str]) -> list[str]:
+    def needless_receipts(self) -> list[str]:
         """Their names, of those in this very folder."""
         here = [each for each in self.receipts if each.folder == self.path]
-        return [each.name for each in here[: 1 - KEPT_RECEIPTS] if each.write.tag not in own_tags]
+        return [each.name for each in here[: 1 - KEPT_RECEIPTS]]
 
     def files(self) -> list[str]:
         return [entry.path for entry in self.before]
@@ -161,15 +159,13 @@ class Folder:
             rival.settle()
         self.settled += rivals
 
-    def replaced(self, overwrite: bool, own_tags: Collection[str]) -> list[Entry]:
-        """The files that the write is to delete. `own_tags` are those of the call's earlier attempts."""
+    def replaced(self, overwrite: bool) -> list[Entry]:
+        """The files that the write is to delete."""
         self._refuse_table_formats(self.before)
         if self.named:
             return self._replaced_in_named()
         old = _parquet_files(self.before)
-        if not overwrite and (
-            len(old) < len(self.before) or any(tag_in(e.path) not in own_tags for e in old)
-        ):
+        if self.before and not overwrite:
             raise PlanError(f"write_parquet: {self.name} already has files. {self._how_to_replace(old)}")
         self._refuse_rows_that_stay(self.before)
         for other in () if old else sorted(self._spellings(self.path) - {self.path}):

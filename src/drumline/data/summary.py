@@ -10,6 +10,7 @@ from polars._typing import QuantileMethod
 from drumline.data import actions
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Reshape, Scan, Select, walk
 from drumline.data.logical.window_nodes import Totals
 from drumline.data.quantiles import quantiles
@@ -27,7 +28,7 @@ def describe(
     # Quantiles take several passes, which must see the same rows.
     if shares and amounts and not all(map(_is_cheap_to_repeat, walk(plan))):
         plan = actions.materialize(plan)
-    pinned = actions.pin(plan)
+    pinned = pin(plan)
     cells = (
         statistic.alias(f"{row} {name}")
         for name, dtype in schema.items()

@@ -1,92 +1,195 @@
-"""`later`, and the making and finishing of stored calls.
+"""`later`: the calls that a step returns are stored, and then made side by side, each exactly once.
 
-A step's calls count as stored from its first entry `call` with `step=NAME`. It never runs after that.
+They count as stored from the step's entry `call`. Its function never runs after that.
 """
 
+import pickle
+from collections import Counter
 from collections.abc import Callable
-from functools import partial
+from contextvars import Context
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from drumline.errors import Error
-from drumline.runtime import effects, stored
-from drumline.runtime.connecting import current_session, disconnect
+from drumline.runtime import stored
 from drumline.runtime.context import is_submitted
-from drumline.runtime.job_log import Entry, JobLog
-from drumline.runtime.variables.api import using
+from drumline.runtime.deeds import Deed, deeds_since, put_off
+from drumline.runtime.job_log import Entry, job_log
+from drumline.runtime.variables.api import Copy, capture
+from drumline.steps import making
+from drumline.steps.making import Call, Ready
 
 
-class _Later(NamedTuple):
-    call: Callable[[], Any]
+@dataclass(eq=False)
+class Later:
+    """It is made from its pickle, so that it has the values of its own round of a loop, fault or no fault."""
+
+    call: Call  # It keeps its materialized rows alive.
+    pickled: bytes
+    variables: Copy
+    context: Context
+
+    @classmethod
+    def of(cls, call: Call, variables: Copy) -> "Later":
+        pickled = stored.pickled(call, "the call given to dl.later")
+        return cls(call, pickled, variables, making.context(variables))
+
+    def __reduce__(self) -> Any:
+        raise Error("what dl.later gives can only be returned by its step, alone or in a dict")
 
 
-_unreturned: list[_Later] = []
+class Calls(NamedTuple):
+    laters: list[Later]
+    keys: list[Any] | None  # If the step has returned a dict.
+
+
+_unreturned: list[Later] | None = None  # Until a step begins.
+_in_hand: dict[int, tuple[list[Ready], Calls]] = {}  # By the entry that this process has stored.
+
+
+def begin_step() -> None:
+    global _unreturned
+    _unreturned = []
 
 
 def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
-    """For a step to return: a call of `train` or `write_parquet`, which is then made exactly once."""
+    """For a step to return, alone or in a dict: a call that is stored, and then made exactly once.
+
+    `call` is `dl.train`, or a dataset's `write_parquet` or `materialize`. Its result is the step's.
+    """
     from drumline.data.api import Dataset
+    from drumline.data.stored_plans import StoredPlan
+    from drumline.data.stored_rows import RowsCall
     from drumline.training.api import train
 
-    if call is not train and getattr(call, "__func__", None) is not Dataset.write_parquet:
-        raise TypeError("later takes dl.train or a dataset's write_parquet, followed by its arguments")
-    _unreturned.append(made := _Later(partial(call, *arguments, **options)))
+    method, calls = getattr(call, "__func__", None), list[Call]()
+    if call is not train and method not in (Dataset.write_parquet, Dataset.materialize):
+        raise TypeError(
+            "dl.later takes dl.train, or a dataset's write_parquet or materialize, and then that call's "
+            "arguments, as in dl.later(rows.write_parquet, folder)"
+        )
+    if _unreturned is None:
+        raise Error("only a step's own function can call dl.later, and it must return what that gives")
+    if method is Dataset.materialize:
+        if arguments or options:
+            raise TypeError("materialize takes no arguments")
+        calls.append(RowsCall.of(StoredPlan(call.__self__.plan)))  # type: ignore[attr-defined]
+    else:
+        token = put_off.set(calls)
+        try:
+            call(*arguments, **options)
+        finally:
+            put_off.reset(token)
+    _unreturned.append(made := Later.of(calls[0], capture()))
     return made
 
 
-def make_calls(step: str, returned: Any) -> Any:
-    """Returns the step's result. If its function returned calls, they are stored, if submitted, and made."""
-    unreturned = [each for each in _unreturned if each is not returned]
-    _unreturned.clear()
-    if unreturned:
-        raise Error(f"step {step!r} has called dl.later, and must return that, and nothing else")
-    if not isinstance(returned, _Later):
+def returned_calls(returned: Any, step: str) -> Calls | None:
+    """None if the step has returned a plain result."""
+    global _unreturned
+    made, _unreturned = _unreturned, None
+    if not made:
+        return None
+    is_dict = type(returned) is dict
+    laters = list(returned.values()) if is_dict else [returned]
+    if sorted(map(id, laters)) != sorted(map(id, made)):
+        raise Error(
+            f"step {step!r} has called dl.later, so it must return just what that gave: one call, or a dict "
+            "that has each of its calls once and nothing else. None of them was made"
+        )
+    if clash := _clash_among([each.call for each in laters]):
+        raise Error(f"the calls of step {step!r} cannot be made side by side, so none was: {clash}")
+    return Calls(laters, list(returned) if is_dict else None)
+
+
+def store(calls: Calls, step: str) -> Entry:
+    keys = stored.store_value(calls.keys, f"the keys that step {step!r} returns")
+    ready = _begin(calls.laters)
+    entry = job_log().add("call", keys, step=step, calls=[(each.deed.index, each.shared) for each in ready])
+    _in_hand[entry.index] = ready, calls
+    return entry
+
+
+def make(entry: Entry) -> Any:
+    """Makes the stored calls that have not ended, in any process. Returns the step's result."""
+    if entry.index in _in_hand:
+        ready = _in_hand[entry.index][0]
+    else:
+        ready = [making.load(deed, shared) for deed, shared in _calls_of(entry)]
+    return _result(stored.load_value(job_log().body(entry)), making.side_by_side(ready))
+
+
+def make_now(returned: Any, step: str) -> Any:
+    """The result of a step that is not submitted, of which nothing is stored."""
+    if not (calls := returned_calls(returned, step)):
         return returned
-    token = effects.ending.set(step if is_submitted() else "")
-    try:
-        return returned.call()
-    finally:
-        effects.ending.reset(token)
+    return _result(calls.keys, making.side_by_side(_begin(calls.laters)))
 
 
-def finish_calls(log: JobLog, entry: Entry) -> Any:
-    """In a new process: go on with the calls that a step has stored, and return the step's result."""
-    from drumline.training.api import result_of
-    from drumline.training.calls import StoredRun
-
-    disconnect()  # Its workers must get the stored setting.
-    call, variables = stored.load(log.body(entry))
-    session = current_session()
-    session.print("stderr", f"drumline: goes on with the stored call: {entry.fields['what']}")
-    with using(variables):
-        result = call.finish(session, entry.index)
-    return result_of(result) if isinstance(call, StoredRun) else result
+def free(entry: Entry) -> None:
+    """The calls of a step that is finished."""
+    for deed, _ in _calls_of(entry):
+        deed.free()
 
 
-def finish_runs(log: JobLog, since: int) -> None:
-    """Go on with the runs that a program or a step, which began at that index, had itself under way."""
-    for call in log.find("call", since, step=""):
-        if call.fields["parts"] and not any(log.find(e, call=call.index) for e in ("trained", "raised")):
-            finish_calls(log, call)
+def _calls_of(entry: Entry) -> list[tuple[Deed, dict[str, int]]]:
+    deeds = {each.index: each for each in deeds_since(-1)}
+    return [(deeds[index], shared) for index, shared in entry.fields["calls"]]
 
 
-def has_written(log: JobLog, entry: Entry) -> bool:
-    """Before `--redo` of an unfinished step: whether a write that it stored proves to be made."""
-    if not log.find("committing", entry.index):
-        return False
-    from drumline.data.output_folder import Folder
-    from drumline.data.writes import StoredWrite
+def _clash_among(calls: list[Call]) -> str | None:
+    if len(calls) < 2:
+        return None
+    from drumline.data.writes import overlap_among
 
-    call, _ = stored.load(log.body(entry))
-    return isinstance(call, StoredWrite) and bool(call.is_made(current_session(), Folder(*call.folder)))
+    names = Counter(fields["name"] for each in calls if (fields := each.fields()).get("is_run"))
+    if twice := [name for name, count in names.items() if name and count > 1]:
+        return f"two runs have the name {twice[0]!r}. Give each its own"
+    return overlap_among(calls)
 
 
-def describe_deeds(log: JobLog, since: int) -> str:
-    """For the message of exit code 75: the writes and runs after that index, and how each ended."""
+def _begin(laters: list[Later]) -> list[Ready]:
+    """The step's own calls in their order, and then one for each dataset that several of them share."""
+    makers, shares = _shared_rows(laters)
+    laters, ready = laters + makers, []
+    for each, shared in zip(laters, shares + [{}] * len(makers), strict=True):
+        fields = each.call.fields()
+        kept = [prefix for rows in each.call.inputs.values() for prefix in rows.prefixes]
+        kept += [prefix for at in shared.values() for prefix in laters[at].call.fields()["kept"]]
+        fields |= {"kept": kept + fields.get("kept", []), "is_later": True}
+        body = each.context.run(stored.store, each.pickled, fields["what"]) if is_submitted() else b""
+        ready.append(Ready(pickle.loads(each.pickled), Deed.begin(body, **fields), each.context, shared))
+    return ready
 
-    def tell(entry: Entry, endings: tuple[str, ...], **fields: object) -> tuple[int, str]:
-        found = (kind for kind in endings if log.find(kind, **fields))
-        return entry.index, f"{entry.fields['what']}: {next(found, 'begun, and its end is not known')}."
 
-    told = [tell(e, ("written",), tag=e.fields["tag"]) for e in log.find("write", since)]
-    told += [tell(e, ("trained", "raised"), call=e.index) for e in log.find("call", since)]
-    return " ".join(text for _, text in sorted(told)) or "No write or run of it is on record."
+def _shared_rows(laters: list[Later]) -> tuple[list[Later], list[dict[str, int]]]:
+    """The calls that materialize shared datasets, and for each of `laters` their places, by its input."""
+    from drumline.data.stored_rows import RowsCall
+
+    users: dict[object, list[tuple[int, str]]] = {}
+    for at, each in enumerate(laters):
+        for name, rows in each.call.inputs.items() if not isinstance(each.call, RowsCall) else ():
+            if not rows.is_materialized:  # Other files or variables would give it other rows.
+                users.setdefault((rows.identity, id(each.variables)), []).append((at, name))
+    makers, shares = list[Later](), [dict[str, int]() for _ in laters]
+    for uses in (each for each in users.values() if len(dict(each)) > 1):
+        for at, name in uses:
+            shares[at][name] = len(laters) + len(makers)
+        user = laters[at]
+        call = RowsCall.of(user.call.inputs[name], is_result=False)
+        makers.append(Later.of(call, user.variables))
+    return makers, shares
+
+
+def _result(keys: list[Any] | None, outcomes: list[making.Outcome]) -> Any:
+    if keys is None:
+        return outcomes[0].result()
+    by_key = dict(zip(keys, outcomes, strict=False))
+    if errors := {key: each.error for key, each in by_key.items() if each.error}:
+        (key, first), *others = errors.items()
+        made = f"{len(keys) - len(errors)} of the step's {len(keys)} calls were made"
+        first.add_note(f"This is the call of {key!r}. {made}, and a retry makes only the others.")
+        for key, error in others:
+            first.add_note(f"The call of {key!r} failed too: {type(error).__name__}: {error}")
+        raise first
+    return {key: each.value for key, each in by_key.items()}

@@ -17,7 +17,7 @@ from drumline.errors import Error
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime import effects, stored
 from drumline.runtime.context import is_submitted
-from drumline.steps import declaring
+from drumline.steps import declaring, later
 from drumline.steps.declaring import ALL_RESULTS, Step
 from drumline.steps.shared_values import telling_changes
 
@@ -80,6 +80,7 @@ def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]])
         say(f"step {name!r} has changed {', '.join(changed)}. Later steps see only what it returns")
 
     _use_empty_temporary_folder()
+    later.begin_step()
     with telling_changes(step.fn, tell), _refusing_effects(name if step.is_repeatable else ""):
         returned = step.fn(**arguments)
     if any(each is not returned for each in declaring.stops):

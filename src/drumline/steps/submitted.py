@@ -4,7 +4,8 @@ import hashlib
 import os
 import pickle
 import sys
-from collections.abc import Iterable
+import threading
+from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 from types import ModuleType
@@ -16,7 +17,7 @@ from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIAB
 from drumline.runtime import stored
 from drumline.runtime.context import is_submitted, job_release, last_end, program
 from drumline.runtime.job_log import Entry, job_log
-from drumline.steps import later
+from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
 from drumline.steps.declaring import LEFT_EARLY, Stop, declared_steps
 from drumline.steps.progress import PROGRAM, Progress, Try, redo_flags
@@ -50,23 +51,24 @@ class _Process:
         self._try = Try(last_end(), _digests_of_files(script.parent) | _versions_of_libraries(), redo, is_old)
 
     def move(self) -> None:
-        move = self._progress.next_move(self._try)
+        move = self._progress.next_move(self._try, cut_off.redo_names(self._unfinished_since()))
         program.is_over = not isinstance(move, moves.RunProgram)
         if isinstance(move, moves.RunStep | moves.FinishCalls | moves.End):
             self._tell_kept_steps()
         match move:
             case moves.RunProgram(kept):
-                self._check_redo(name for name in self._progress.steps if name not in kept)
-                self._run_program(kept)
+                self._check_redo(self._progress.steps.keys() - kept)
+                with cut_off.noting_failure():
+                    self._run_program(kept)
             case moves.Reopen(steps):
                 self._check_redo(steps)
                 self._log.add("redo", steps=steps, try_=self._try.id, exit_means="sequel")
             case moves.RunStep(name):
-                with refusing_exit(name):
+                with refusing_exit(name), cut_off.noting_failure():
                     self._run_step(name)
             case moves.FinishCalls(name, call):
                 with refusing_exit(name):
-                    self._note_result(name, later.finish_calls(self._log, call))
+                    self._note_result(name, later.make(call))
             case moves.CutOff(name, since):
                 self._stop_at(name, since)
             case moves.NeverReturned(name):
@@ -84,21 +86,19 @@ class _Process:
             self._log.add("retry", try_=self._try.id)
             say(f"keeps the finished steps: {', '.join(finished) or 'none'}")
 
-    def _check_redo(self, steps: Iterable[str]) -> None:
-        """The user may take a step for unfinished whose write is made, so the first `--redo` says so."""
-        for name in steps:
-            step = self._progress.steps[name]
-            if step.result or not step.call or self._log.find("looked", call=step.call.index):
-                continue
-            program.is_over = True
-            is_made = later.has_written(self._log, step.call)
-            self._log.add("looked", call=step.call.index, exit_means="sequel")
-            if is_made:
-                _give_up(
-                    f"step {name!r} has made its write. To keep that, submit again without "
-                    f"{redo_flags([name])}. To write a second time, submit again with it"
-                )
-            sys.exit(0)  # What follows needs a process that has loaded nothing.
+    def _unfinished_since(self) -> int:
+        """The index at which the unfinished step, or else the program, began."""
+        begun = [step.begun for step in self._progress.steps.values() if not step.result]
+        if not self._progress.plan and self._progress.program:
+            begun.append(self._progress.program)
+        return begun[0].index if begun else sys.maxsize
+
+    def _check_redo(self, steps: Collection[str]) -> None:
+        """`steps` are to run again. The user may not know what an unfinished one has done."""
+        if self._progress.plan and all(self._progress.steps[name].result for name in steps):
+            return
+        if harm := cut_off.harm_of_redo(self._unfinished_since(), self._try.redo):
+            _give_up(harm)
 
     def _run_program(self, kept: tuple[str, ...]) -> None:
         self._log.add("program", try_=self._try.id, files=self._try.files, pins=True)
@@ -142,13 +142,25 @@ class _Process:
     def _run_step(self, name: str) -> None:
         assert self._progress.plan
         say(f"step {name}")
+        for last in [each for each in self._progress.steps.values() if each.result][-1:]:
+            if last.call:
+                later.free(last.call)
         step = load_step(pickle.loads(self._log.body(self._progress.plan))[0], name)
         finished: dict[str, Entry] = {key: e.result for key, e in self._progress.steps.items() if e.result}
         results = {each: partial(self._log.body, entry) for each, entry in finished.items()}
         self._log.add("begun", step=name, try_=self._try.id, pins=not step.is_repeatable, exit_means="sequel")
         returned = call_step(name, step, results)
-        if is_submitted():  # Not in a fork that has returned too.
-            self._note_result(name, later.make_calls(name, returned))
+        if not is_submitted():  # A fork has returned too.
+            return
+        if not (calls := later.returned_calls(returned, name)):
+            return self._note_result(name, returned)
+        if has_threads := any(each.is_alive() and not each.daemon for each in threading.enumerate()[1:]):
+            self._log.add(
+                "left threads", step=name
+            )  # The next process makes its calls, once those have ended.
+        call = later.store(calls, name)
+        if not has_threads:
+            self._note_result(name, later.make(call))
 
     def _note_result(self, name: str, result: Any) -> None:
         body = stored.store_value(result, f"the result of step {name!r}")
@@ -156,13 +168,13 @@ class _Process:
         self._log.add("returned", body, step=name, stop=stop, exit_means="sequel")
 
     def _stop_at(self, name: str, since: int) -> NoReturn:
-        later.finish_runs(self._log, since)
+        deeds = cut_off.go_on(since)
         what = "the program" if name == PROGRAM else f"step {name!r}"
         later_steps = [each for each in self._progress.names if each not in self._progress.steps]
         not_run = f" These steps have not run: {', '.join(later_steps)}." if later_steps else ""
         _give_up(
-            f"{what} began and did not finish, and is never started again unasked. "
-            f"{later.describe_deeds(self._log, since)} The rest of it may not have run.{not_run} To run it "
+            f"{what} began and did not finish, and is never started again unasked. {deeds}"
+            f"The rest of it may not have run.{not_run} To run it "
             f"again from its first line, skipping nothing, submit its key with {redo_flags([name])}"
         )
 

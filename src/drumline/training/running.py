@@ -1,7 +1,5 @@
 """Runs one call's coordinator to its end."""
 
-from collections.abc import Callable
-
 from drumline.errors import GangFailedError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
 from drumline.runtime.session import Session
@@ -9,20 +7,14 @@ from drumline.training.driver.coordinator import Coordinator, FinishedRun
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 
 
-async def coordinate(
-    session: Session, call: TrainCall, spec: TrainSpec, watch: Callable[[Coordinator], None] | None = None
-) -> FinishedRun:
-    coordinator = Coordinator(session, call, spec)
-    if watch:
-        watch(coordinator)
-
+async def coordinate(session: Session, call: TrainCall, spec: TrainSpec) -> FinishedRun:
     async def wait_for_backup() -> None:
         if spec.name:
             with session.waiting_for("the backup to hold the last checkpoint"):
                 await session.leader.call(AwaitBackup(session.caller.job, call.index))
 
     try:
-        finished = await coordinator.run()
+        finished = await Coordinator(session, call, spec).run()
     except (TaskError, GangFailedError):  # The program may catch it, and finish.
         await wait_for_backup()
         raise

@@ -114,7 +114,7 @@ def test_a_write_that_is_cancelled_within_a_step_leaves_no_staging_folder(tmp_pa
 
     async def write(query):
         tasks.append(asyncio.current_task())
-        await publish.write_parquet(query, Folder(str(tmp_path), {}), "tag", False)
+        await publish.write_parquet(query, Folder(str(tmp_path), {}), publish.WriteId("tag", 0), False)
 
     monkeypatch.setattr(Destination, "make_folder", make_late)
     monkeypatch.setattr(Destination, "delete_folder", lambda *given: [delete_folder(*given), removed.set()])

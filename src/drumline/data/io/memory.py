@@ -43,16 +43,6 @@ class FrameSource:
             self._pinned = msgspec.msgpack.encode(("frame", 1, self._frame.height, digest.digest()))
         return self._pinned
 
-    def unordered_digest(self) -> int:
-        return sum(int(hashes.to_numpy().sum()) for hashes in self._row_hashes()) % 2**64
-
-    def last_row(self) -> list[Any]:
-        """Its texts, numbers and times, the times as numbers."""
-        plain = (
-            e for e in self._frame.tail(1) if e.dtype.is_numeric() or e.dtype in (pl.String, pl.Datetime)
-        )
-        return [value for column in plain for value in column.to_physical()]
-
     def _row_hashes(self) -> Iterator[pl.Series]:
         for part in self._frame.iter_slices(1 << 22):
             yield part.select(map(_by_value, self.schema.items())).hash_rows()

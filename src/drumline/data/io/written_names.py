@@ -9,7 +9,7 @@ from typing import NamedTuple
 STAGING = ".drumline-staging-"
 MARKER = "unfinished-write-"
 PART = "part-"
-MARK_DIGITS = _TAG_DIGITS = 16  # Release 0.5.0 put marks before a tag. Before that, tags were shorter.
+_TAG_DIGITS = 16  # Release 0.5.0 put marks before a tag. Before that, tags were shorter.
 _MARKER = re.compile(rf"/{MARKER}(\d+)-(\w+)\.parquet$")
 # Release 0.5.0 added the count of the write's files, and 0.6.0 the count of those in the same folder.
 _PART = re.compile(
@@ -52,11 +52,6 @@ def is_part(path: str) -> bool:
 
 def tag_in(path: str) -> str:
     return path.removesuffix(".parquet").rpartition("-")[2][-_TAG_DIGITS:]
-
-
-def marks_in(path: str) -> str:
-    found = _PART.search(path)
-    return found["tag"][:-_TAG_DIGITS] if found and len(found["tag"]) % MARK_DIGITS == 0 else ""
 
 
 def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:

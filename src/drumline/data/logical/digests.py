@@ -30,14 +30,13 @@ from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
-from drumline.protocol.types import NONCE_VARIABLE
 from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.context import is_submitted, job_release
+from drumline.runtime.context import is_submitted
 from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
 from drumline.runtime.tasks.verbs import get
-from drumline.runtime.variables.api import Variable, data_variables
+from drumline.runtime.variables.api import data_variables
 
 REF_WAIT_S = 30.0  # The task behind a ref may be waiting for the call that is being described.
 _ref_contents: dict[tuple[str, int], str] = {}
@@ -55,7 +54,9 @@ class Digester:
         self._digests: dict[int, tuple[str, object]] = {}  # The value is kept so that its id stays its own.
         self._open: dict[int, int] = {}  # The depth of each value that is being described.
         # A submitted program lies in another folder at each attempt.
-        self._program_folder = sys.path[0] if "DRUMLINE_JOB" in os.environ else ""
+        self._program_folders = sys.path[:1] if "DRUMLINE_JOB" in os.environ else []
+        if is_submitted():  # It may have put another folder first.
+            self._program_folders.append(os.path.dirname(sys.modules["__main__"].__file__ or ""))
 
     def digest(self, value: object) -> str:
         with deep_recursion():
@@ -69,7 +70,9 @@ class Digester:
         if value is None or value is ... or kind is bool:
             return repr(value)
         if kind is str:
-            return ascii(value.replace(self._program_folder, "<program>") if self._program_folder else value)
+            for folder in filter(None, self._program_folders):
+                value = value.replace(folder, "<program>")
+            return ascii(value)
         if kind is int:
             return hex(value)
         if kind is float:
@@ -185,34 +188,6 @@ class Digester:
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
 
 
-class CallDigester(Digester):
-    """For the calls of a submitted program. A library's function also counts by the name that it was given.
-
-    The code of a decorator's wrapper is the same for every function that it wraps. The user's function
-    also counts by the modules' variables that it names and the program has set, which workers get too.
-    """
-
-    def _function(self, function: types.FunctionType) -> Iterator[Any]:
-        yield from super()._function(function)
-        if not os.environ.get(NONCE_VARIABLE):  # Release 0.4.0 began the job, and its notes lack the rest.
-            return
-        if _counts_by_name(function.__globals__.get("__name__")):
-            yield f"{function.__module__}.{function.__qualname__}".encode()
-            return
-        yield self._set_values(set_variables.named_by(function, *self._variables))
-        attributes = {name: each for name, each in vars(function).items() if not name.startswith("__")}
-        if attributes and _is_sent(function) and (job_release() or 0) >= 6:  # Earlier notes lack them.
-            yield attributes
-
-    def _set_values(self, values: dict[str, Any]) -> dict[str, Any]:
-        return values
-
-    @functools.cached_property
-    def _variables(self) -> tuple[list[Variable], list[Variable]]:
-        changed = data_variables()[1]
-        return changed, changed
-
-
 class _FunctionFinder(Digester):
     def __init__(self, value: object) -> None:
         super().__init__()
@@ -239,7 +214,7 @@ def _content_of(reference: ObjectRef[Any] | ActorHandle) -> str:
     if (key := (ref.client.driver, ref.id)) not in _ref_contents:
         content = secrets.token_hex(16)
         with contextlib.suppress(Error):
-            content = CallDigester().digest(get(ref, timeout=REF_WAIT_S)) if ref is reference else content
+            content = Digester().digest(get(ref, timeout=REF_WAIT_S)) if ref is reference else content
         _ref_contents.setdefault(key, content)
     return _ref_contents[key]
 

@@ -29,6 +29,7 @@ from drumline.protocol.store_messages import (
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.runtime.context import is_submitted
+from drumline.runtime.deeds import kept_prefixes
 from drumline.runtime.nodes.health import RETURN_S, Trouble
 from drumline.runtime.session import Session
 
@@ -56,7 +57,7 @@ class Stores:
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
         if session.caller.attempt and is_submitted():
             self._health.note_absence("", time.monotonic() - RETURN_S)  # The last attempt's node.
-            self.drop_groups(map(prefix_of_attempt, range(session.caller.attempt)))
+            self.drop_groups(map(prefix_of_attempt, range(session.caller.attempt)), kept_prefixes())
 
     def address(self, node: str) -> str:
         return self._addresses[node]
@@ -236,7 +237,7 @@ class Stores:
 
 
 def prefix_of_attempt(attempt: int) -> str:
-    """Of the groups that no later attempt may adopt."""
+    """Of the groups that a later attempt deletes, unless a stored call needs them."""
     return f"{GROUP_PREFIX}of-{attempt}-"
 
 

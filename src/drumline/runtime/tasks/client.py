@@ -21,7 +21,7 @@ clients_by_driver: "weakref.WeakValueDictionary[str, Client]" = weakref.WeakValu
 _joining = threading.Lock()
 _worker_client: "Client | None" = None
 
-Question = m.Wait | m.ReadValue | m.CreateActor | m.FindActor | m.NoteForReruns
+Question = m.Wait | m.ReadValue | m.CreateActor | m.FindActor | m.BeginEffect
 Values = list[m.Value | None]
 
 

@@ -154,7 +154,7 @@ class Dispatcher:
         running = self._workers[lease].running if lease in self._workers else {}
         match list(running.values()):
             case [task] if task.pending and task.call.retries and should(bool(task.setbacks)):
-                self._busy -= 1
+                self._busy, task.life = self._busy - 1, task.life + 1
                 return running.pop(task.call.id)
         return None
 
@@ -263,6 +263,7 @@ class Dispatcher:
 
     def _requeue(self, tasks: list[TaskRecord]) -> None:
         for task in reversed(tasks):
+            task.life += 1
             if task.setbacks:
                 self.retries.append(task)
             else:

@@ -65,10 +65,6 @@ class TaskSpec(_Compact, tag=1):
     name: str = ""
     inline: bool = False  # Its result travels in a message, however large it is.
     setting: tuple[str, ...] = ()  # `SentSetting.keys`. A method needs none.
-    scope: str = ""  # Of the program's call from which it stems. See `scope_of`.
-    watch: bytes = (
-        b""  # Pickled: to call first, and its result last. The calls that this one makes inherit it.
-    )
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
     is_self_contained: bool = False  # It cannot reach the variables of the user's modules.
     memory: int = 0
@@ -174,12 +170,11 @@ class ModulesReloaded(_Compact, tag=13):
     """Later tasks must go to workers that have not imported the old source."""
 
 
-class NoteForReruns(_Compact, tag=14):
-    """Answered with the pickled `Recalled`. An empty note only asks for that."""
+class BeginEffect(_Compact, tag=14):
+    """The call is about to write or train. Answered with whether it may, pickled."""
 
     ticket: int
     call: int
-    note: bytes
 
 
 Drop = int  # The commonest order is just the ref's id.
@@ -198,7 +193,7 @@ Order = (
     | FindActor
     | WorkerWaiting
     | ModulesReloaded
-    | NoteForReruns
+    | BeginEffect
 )
 
 

@@ -15,7 +15,7 @@ from drumline.runtime.serialization import is_plain
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import MAX_INLINE_BYTES, CreateActor, Definition, Put, TaskSpec
-from drumline.runtime.tasks.notes import current_keys, place_of, scope_of
+from drumline.runtime.tasks.places import place_of
 from drumline.runtime.tasks.refs import ObjectRef, foreign_ref
 from drumline.runtime.tasks.setting import SentSetting as SentSetting
 from drumline.runtime.tasks.writing import write_value
@@ -127,9 +127,7 @@ def _new_call(
     call.returns, call.slots, call.inline = options.num_returns, options.slots, bool(options.inline)
     call.memory = options.memory
     if parent := runner.running:
-        call.parent, call.depth, call.watch = parent.id, parent.depth + 1, parent.watch
-        call.place = place_of(parent)
-    call.scope = parent.scope if parent else scope_of(current_keys.get())
+        call.parent, call.depth, call.place = parent.id, parent.depth + 1, place_of(parent) or ()
     if not args and not kwargs:
         return call, []
     if is_plain(args) and is_plain(kwargs.values()):

@@ -30,7 +30,6 @@ from drumline.runtime.tasks.messages import (
     Value,
     failed,
 )
-from drumline.runtime.tasks.notes import JobNotes, Run
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
 from drumline.runtime.worker_links import WorkerLink
 
@@ -49,7 +48,6 @@ class JobState:
         self.joined: dict[str, Callable[[bool], None]] = {}
         self.readers: defaultdict[str, set[str]] = defaultdict(set)  # The nodes with a copy of each object.
         self.cluster_slots = self.waiting_workers = 0
-        self.notes = JobNotes()
 
     def setting_of(self, call: TaskSpec) -> Definition | None:
         return self.definitions[call.setting[0]] if call.setting else None
@@ -76,7 +74,6 @@ class _StartedWorker:
 
     def send(self, tasks: list[TaskRecord]) -> None:
         for task in tasks:
-            task.runs += 1
             for definition in task.definition, task.setting:
                 if definition and definition.key not in self._knows:
                     unused = self._knows.difference(self._job.definitions)
@@ -147,6 +144,7 @@ class WorkerPool:
                 and outcome.values[0].failure
                 and self._retries(task, outcome.values[0].failure, report.lease)
             ):
+                task.life += 1
                 self.dispatcher.add(task)
             else:
                 references.settle(task, outcome.values)
@@ -167,7 +165,6 @@ class WorkerPool:
                 case dispatch.Interrupt(lease):
                     job.workers.signal(self._leases[lease], signal.SIGINT)
                 case dispatch.GiveUp(task, why):
-                    job.notes.give_up(task.call, task.notes)
                     job.references.settle(task, [failed(WorkerCrashedError, f"{task.name} failed: {why}")])
                 case Trouble():
                     job.pools.shunning.rest(instruction)
@@ -183,7 +180,7 @@ class WorkerPool:
             return task.call.retries != 0 and task.losses <= dispatch.MAX_MACHINE_LOSSES
         if not task.call.retry_exceptions or failure.kind != TaskError.__name__:
             return False
-        task.crashes, task.errors = task.crashes + 1, task.errors + 1
+        task.crashes += 1
         return not task.is_out_of_retries
 
     def _on_overuse(self, lease: Lease, overuse: Overuse, why: str) -> None:
@@ -238,10 +235,10 @@ class ActorSupervisor:
         self,
         job: JobState,
         order: CreateActor,
-        made_in: Run | None,
+        maker: tuple[TaskRecord, int] | None,
         on_exit: Callable[["ActorSupervisor"], None],
     ) -> None:
-        self._job, self.order, self._made_in, self._on_exit = job, order, made_in, on_exit
+        self._job, self.order, self._maker, self._on_exit = job, order, maker, on_exit
         self._definition = job.definitions[order.constructor.function]
         self._setting = job.setting_of(order.constructor)
         self.name = order.constructor.name or self._definition.name
@@ -315,12 +312,11 @@ class ActorSupervisor:
             (self._pool.release if self._pool else self._job.workers.stop)(self._lease)
         self._lease = self._worker = None
         again, failing = self.calls.ended(for_good or not self._pool)
-        for task in failing:
-            self._job.notes.give_up(task.call, task.notes)
         for task in (self._constructor, *failing):
             self._job.references.settle(task, [failed(ActorDiedError, end.message)])
         if again:
-            self._constructor = self._submit_constructor(self._constructor.runs)
+            self._constructor.life += 1
+            self._constructor = self._submit_constructor()
             return
         self.exit = end
         if self._pool:
@@ -333,9 +329,9 @@ class ActorSupervisor:
         while self.exit and not self._processes and self._exit_calls:
             self._job.references.settle(self._exit_calls.pop(), [Value(pickle.dumps(self.exit))])
 
-    def _submit_constructor(self, earlier_runs: int = 0) -> TaskRecord:
+    def _submit_constructor(self) -> TaskRecord:
         task = TaskRecord(replace(self.order.constructor), self.name, self._definition, self._setting)
-        task.runs, task.made_in = earlier_runs, self._made_in
+        task.maker = self._maker
         self._job.references.submit(task)
         return task
 

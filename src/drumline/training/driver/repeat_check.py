@@ -44,7 +44,6 @@ class RepeatCheck:
         # `Error` that it raises ends the generation. It is not called if the function returns before them.
         self.on_verdict: Callable[[Verdict], None] | None = None
         # If set, it gets each record and the gang's size, and may end the generation in the same way.
-        self.on_record: Callable[[StepRecord, int], None] | None = None
         self.after_record: Callable[[], None] = lambda: None  # Once all ranks' record of a step is kept.
         self.last = LastStep()
         self._newest: StepRecord | None = None  # Of this generation.
@@ -101,8 +100,6 @@ class RepeatCheck:
             return
         del self._arriving[key]
         record = StepRecord.of([ranks[rank] for rank in range(self._workers)])
-        if self.on_record:
-            self.on_record(record, self._workers)
         self._send_soon()
         if any(
             each.files not in ("", record.files)
