@@ -32,7 +32,7 @@ class Week:
         self.cluster.up(nodes=3, slots=2, backup=self.backup)
         source = (EXAMPLE / "night.py").read_text()
         assert REPORT in source
-        self._program = self.cluster.write(source.replace(REPORT, SLOWED + REPORT), "night.py")
+        self._program = self.cluster.write(source.replace(REPORT, SLOWED + REPORT), "app/night.py")
 
     def submit(self, day):
         options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
