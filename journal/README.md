@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One exact check of repeated steps](repeated-steps.md)
 - [Ranks hold one model](one-model.md)
 - [Files that lost steps wrote](own-logs.md)
+- [A loop may read a file or change it](loop-files.md)
 - [Edits that no code of the loop names](edits-that-libraries-read.md)
 - [Secrets in set-up's variables](secrets-of-set-up.md)
 

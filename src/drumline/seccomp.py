@@ -17,31 +17,44 @@ from collections.abc import Callable, Mapping
 from errno import EPERM
 from typing import Any, NamedTuple
 
-from drumline import libc_shim, linux
+from drumline import linux
 from drumline.ties import Ties
 
-_X86_CALLS = {
-    "open": 2,
-    "connect": 42,
-    "sendto": 44,
-    "truncate": 76,
-    "ftruncate": 77,
-    "rename": 82,
-    "mkdir": 83,
+# By call: its numbers on x86-64 and on 64-bit Arm, which lacks the older ones.
+_NUMBERS = {
+    "open": (2, None),
+    "creat": (85, None),
+    "openat": (257, 56),
+    "openat2": (437, 437),
+    "truncate": (76, 45),
+    "ftruncate": (77, 46),
+    "rename": (82, None),
+    "renameat": (264, 38),
+    "renameat2": (316, 276),
+    "mkdir": (83, None),
+    "mkdirat": (258, 34),
+    "rmdir": (84, None),
+    "unlink": (87, None),
+    "unlinkat": (263, 35),
+    "link": (86, None),
+    "linkat": (265, 37),
+    "symlink": (88, None),
+    "symlinkat": (266, 36),
+    "io_uring_setup": (425, 425),
+    "socket": (41, 198),
+    "connect": (42, 203),
+    "sendto": (44, 206),
+    "sendmsg": (46, 211),
+    "sendmmsg": (307, 269),
+    "kill": (62, 129),
+    "tkill": (200, 130),
+    "tgkill": (234, 131),
+    "rt_sigqueueinfo": (129, 138),
+    "rt_tgsigqueueinfo": (297, 240),
+    "pidfd_send_signal": (424, 424),
 }
-_X86_CALLS |= {"rmdir": 84, "creat": 85, "link": 86, "unlink": 87, "openat": 257, "mkdirat": 258}
-_X86_CALLS |= {"unlinkat": 263, "renameat": 264, "linkat": 265, "renameat2": 316, "openat2": 437}
-_ARM_CALLS = {"mkdirat": 34, "unlinkat": 35, "linkat": 37, "renameat": 38, "truncate": 45, "ftruncate": 46}
-_ARM_CALLS |= {"openat": 56, "connect": 203, "sendto": 206, "renameat2": 276, "openat2": 437}
-CALLS = tuple(_X86_CALLS)
-_X86_CALLS |= {"stat": 4, "lstat": 6, "access": 21, "readlink": 89, "newfstatat": 262, "readlinkat": 267}
-_X86_CALLS |= {"faccessat": 269, "statx": 332, "faccessat2": 439}
-TESTS = tuple(_X86_CALLS)[len(CALLS) :]  # Asked about only if they go past `libc_shim`.
-_X86_CALLS |= {"io_uring_setup": 425, "kill": 62, "tkill": 200, "tgkill": 234}
-_X86_CALLS |= {"rt_sigqueueinfo": 129, "rt_tgsigqueueinfo": 297, "pidfd_send_signal": 424}
-_ARM_CALLS |= {"faccessat": 48, "readlinkat": 78, "newfstatat": 79, "statx": 291, "faccessat2": 439}
-_ARM_CALLS |= {"io_uring_setup": 425, "kill": 129, "tkill": 130, "tgkill": 131}
-_ARM_CALLS |= {"rt_sigqueueinfo": 138, "rt_tgsigqueueinfo": 240, "pidfd_send_signal": 424}
+_X86_CALLS = {call: x86 for call, (x86, _) in _NUMBERS.items()}
+_ARM_CALLS = {call: arm for call, (_, arm) in _NUMBERS.items() if arm}
 # By machine: its number in seccomp, that of the call `seccomp`, and those of the calls to ask about.
 _MACHINES = {"x86_64": (0xC000003E, 317, _X86_CALLS), "aarch64": (0xC00000B7, 277, _ARM_CALLS)}
 # The calls by which a process gets out of reach of the signal to its node's group.
@@ -54,19 +67,19 @@ _ESCAPES = {
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
 _SUBTRACT, _JUMP_IF_AT_LEAST = 0x14, 0x35
 _NUMBER_AT, _MACHINE_AT, _ADDRESS_AT, _ARGUMENTS_AT = 0, 4, 8, 16
-_FLAGS_AT = {"open": _ARGUMENTS_AT + 8, "openat": _ARGUMENTS_AT + 16}
 _ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
 _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
-_AT_FDCWD, _AT_EMPTY_PATH, _PATH_MAX, _SA_RESTART = -100, 0x1000, 4096, 0x10000000
+_AT_FDCWD, _PATH_MAX, _SA_RESTART = -100, 4096, 0x10000000
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 _GO_NOTE = b"\4\0\0\0Go\0\0"
 _UNREACHABLE = (
     "Drumline ended {}. It is statically linked and handles signals, which could fail its opens unnoticed. "
     "Use a dynamically linked build, or set kernel.yama.ptrace_scope to 0."
 )
+SUCCEED = -1  # As an answer: the call is not made, and returns 0.
 _libc = ctypes.CDLL(None, use_errno=True)
 
 _Rules = list[tuple[int, int, int, int]]
@@ -82,14 +95,17 @@ class Question(NamedTuple):
     pid: int
     call: str
     arguments: list[int]  # Those that have not been taken yet.
-    address: int = 0  # Of the instruction that made the call.
 
-    def take_path(self) -> str:
-        """The next path among the arguments, by which the supervisor reaches the same file."""
-        has_folder = self.call not in ("creat", "stat", "lstat") and self.call.endswith(("at", "at2", "atx"))
+    def take_name(self) -> tuple[str, str]:
+        """The next path among the arguments, as it was given, after the folder that it may start from."""
+        has_folder = self.call != "creat" and self.call.endswith(("at", "at2"))
         folder = ctypes.c_int(self.arguments.pop(0)).value if has_folder else _AT_FDCWD
         name = os.fsdecode(self.read(self.arguments.pop(0), _PATH_MAX).partition(b"\0")[0])
-        return os.path.join(f"/proc/{self.pid}", "cwd" if folder == _AT_FDCWD else f"fd/{folder}", name)
+        return f"/proc/{self.pid}/{'cwd' if folder == _AT_FDCWD else f'fd/{folder}'}", name
+
+    def take_path(self) -> str:
+        """The same as one path, by which the supervisor reaches that file."""
+        return re.sub("^/proc/self/", f"/proc/{self.pid}/", os.path.join(*self.take_name()))
 
     def read(self, address: int, size: int) -> bytes:
         with open(f"/proc/{self.pid}/mem", "rb", buffering=0) as memory:
@@ -103,7 +119,6 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
     Raises `OSError` if the kernel gives no filter, as when the process has one with a supervisor already.
     """
     numbers = _machine()[2]
-    libc_shim.leave_out_pythons_tests()
     ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
     code = _asking_about_childrens_handlers() + _take_over_escapes(supervisor)
     for call in calls.keys() & numbers.keys():
@@ -111,10 +126,6 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
         if condition := calls[call]:
             load = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * condition[0]
             verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
-        if call in _FLAGS_AT:
-            verdict = [*_passing_childrens_listings(_FLAGS_AT[call]), *verdict]
-        if call in TESTS:
-            verdict = _asking_about_bare_tests(call)
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
     # The supervisor reads paths from this process's memory.
     _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (supervisor, 0, 0, 0)))
@@ -223,30 +234,18 @@ def _numbers_of(pid: int, field: bytes) -> list[int]:
         return [*map(int, status.read().partition(b"\n%b:" % field)[2].partition(b"\n")[0].split())]
 
 
-def libc_span() -> tuple[int, int]:
+def _libc_span() -> tuple[int, int]:
     """The addresses from which this process and its forks make calls. Another program gets others."""
-    return libc_shim.span_of("getppid")
-
-
-def _passing_childrens_listings(flags_at: int) -> list[tuple[int, int, int, int]]:
-    """A child's signal can fail a call that waits, and a shell takes a failed listing for an empty one."""
-    passing = _if_outside(libc_span(), [(_RETURN, 0, 0, _ALLOW)])
-    return [(_LOAD, 0, 0, flags_at), (_JUMP_IF_ANY, 0, len(passing), os.O_DIRECTORY), *passing]
+    address = ctypes.cast(_libc["getppid"], ctypes.c_void_p).value or 0
+    with open("/proc/self/maps", "rb") as maps:
+        spans = ([int(each, 16) for each in line.split()[0].split(b"-")] for line in maps)
+        return next((start, end) for start, end in spans if start <= address < end)
 
 
 def _asking_about_childrens_handlers() -> _Rules:
     number = next(number for number, call in _ESCAPES.items() if call == "sigaction")
-    asking = _if_outside(libc_span(), [(_RETURN, 0, 0, _ASK)])
+    asking = _if_outside(_libc_span(), [(_RETURN, 0, 0, _ASK)])
     return [(_JUMP_IF_EQUAL, 0, len(asking), number), *asking, (_LOAD, 0, 0, _NUMBER_AT)]
-
-
-def _asking_about_bare_tests(call: str) -> _Rules:
-    ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
-    rules = [(_LOAD, 0, 0, _ARGUMENTS_AT + 40), (_JUMP_IF_EQUAL, 0, 1, libc_shim.TOLD), allow]
-    if flags := {"newfstatat": 3, "statx": 2}.get(call):  # These also serve as `fstat`.
-        rules += [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * flags), (_JUMP_IF_ANY, 0, 1, _AT_EMPTY_PATH), allow]
-    rules += _if_outside(libc_span(), _if_outside(libc_shim.span_of("__tls_get_addr"), [ask]))  # The loader.
-    return [*rules, *_if_outside(libc_shim.span_of_bare_call(), [allow]), ask]
 
 
 def _if_outside(span: tuple[int, int], rules: _Rules) -> _Rules:
@@ -263,7 +262,7 @@ def _if_outside(span: tuple[int, int], rules: _Rules) -> _Rules:
 
 
 @functools.lru_cache(256)
-def bypasses_libc(pid: int, address: int) -> bool:
+def _bypasses_libc(pid: int, address: int) -> bool:
     """As static programs and Go's do, out of reach of `libc_shim`. Imports run `ldconfig`."""
     with open(f"/proc/{pid}/maps", "rb") as maps:
         line = next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
@@ -341,7 +340,7 @@ def receive(listener: int) -> Question:
     id, pid, number, address, *arguments = _QUESTION.unpack(packed)
     if _ESCAPES.get(number) == "sigaction":
         with contextlib.suppress(OSError, OverflowError, struct.error):
-            if arguments[1] and arguments[3] and bypasses_libc(pid, address):
+            if arguments[1] and arguments[3] and _bypasses_libc(pid, address):
                 _protect_or_end(pid, arguments[1])
         answer(listener, id)
         raise InterruptedError
@@ -355,10 +354,10 @@ def receive(listener: int) -> Question:
         answer(listener, id, error)
         raise InterruptedError
     call = next(name for name, each in _MACHINES[os.uname().machine][2].items() if each == number)
-    return Question(id, pid, call, arguments, address)
+    return Question(id, pid, call, arguments)
 
 
 def answer(listener: int, id: int, errno: int = 0) -> None:
-    """Let the call go on, or fail it with that error."""
+    """Let the call go on, fail it with that error, or `SUCCEED`."""
     with contextlib.suppress(OSError):
-        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, -errno, 0 if errno else _CONTINUE))
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, -max(errno, 0), 0 if errno else _CONTINUE))

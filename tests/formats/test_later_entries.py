@@ -1,4 +1,4 @@
-"""Later optional entries of format 6, and a marker's stamp, still open. Running this writes the fixture."""
+"""Later optional entries of format 6 still open. Running this writes the fixture."""
 
 import os
 import tempfile
@@ -9,12 +9,8 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.training import stamps
 from drumline.training.checkpoints.format import RankState
 from drumline.training.checkpoints.packing import unpack
-from drumline.training.member.carried.marks import marks_below
-from drumline.training.member.files import markers
-from drumline.training.member.files.mapped_files import IN_BATCHES
 from drumline.training.member.loop.gradient_weights import GradientWeights
 from drumline.training.member.state import sealing, warm_start
 from drumline.training.member.state.tracking import Tracker
@@ -47,12 +43,6 @@ def test_the_records_of_set_up_still_match(saved):
     assert set_up["figures"] == {"constants": warm_start.digests_of_figures(constants())}
 
 
-def test_a_markers_stamp_still_names_its_step_and_variable(saved):
-    work = msgspec.json.decode(saved[2], type=stamps.Work)
-    assert work.place == (0, IN_BATCHES, 0)
-    assert marks_below({"fit.marked": 0})["fit.marked"] in sealing.unseal_object(work.marks, markers._LABEL)
-
-
 if __name__ == "__main__":
     import torch
 
@@ -62,13 +52,10 @@ if __name__ == "__main__":
     def fit(gang):
         sealing._CIPHER = sealing._cipher_of(TOKEN.encode())
         gang.track(constants=constants())
-        model, marked = torch.nn.Linear(1, 1), 0
+        model = torch.nn.Linear(1, 1)
         with torch.autocast("cpu", cache_enabled=False):
             for epoch in gang.epochs(1, max_steps=4):
                 for batch in epoch.batches(10):
-                    if not gang.rank and not os.path.exists("done"):
-                        Path("done").touch()
-                        marked += 1
                     model(torch.ones(len(batch["id"]), 1)).mean().backward()
                     if gang.step == 1:
                         average_gradients(gang, model)
@@ -82,5 +69,4 @@ if __name__ == "__main__":
         os.chdir(folder)
         with dl.connect(nodes=1, slots=2):
             dl.train(fit, dl.range(100), workers=2, name="fixture")
-            stamp = os.getxattr("done", "user.drumline.work")
-            FIXTURE.write_bytes(msgspec.msgpack.encode((*read_named("fixture", read)[0], stamp)))
+            FIXTURE.write_bytes(msgspec.msgpack.encode((*read_named("fixture", read)[0], b"")))

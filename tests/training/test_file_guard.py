@@ -17,9 +17,11 @@ PROGRAM = """
 import ctypes, os, pathlib, shutil, socket, sys, tempfile
 import polars as pl
 from drumline import linux
+from drumline.runtime.watch import supervisor
 from drumline.training.member.replicas.file_guard import FileGuard
 
 guard = FileGuard(socket.socket(fileno=0))
+supervisor.start([guard.post])
 exec(sys.argv[1])
 """
 SPILLS = """
@@ -107,8 +109,6 @@ def test_a_signal_is_held_unless_it_is_for_the_replica_or_its_child(tmp_path):
     code = f"""
 import signal, subprocess
 subprocess.Popen(["sleep", "9"]).kill(), os.kill(os.getpid(), signal.SIGCONT), os.kill({os.getpid()}, 0)
-libc = ctypes.CDLL(None, use_errno=True)
-assert libc.syscall(425, 1, ctypes.create_string_buffer(120)) == -1  # `io_uring_setup`.
 os.kill({os.getpid()}, signal.SIGCONT)
 """
     with guarded(tmp_path, PROGRAM, code) as (overseer, _):
@@ -165,14 +165,17 @@ def guarded(folder, *program):
 
 AFTER_THE_SWITCH = """
 import concurrent.futures, gc, os, pathlib, socket, subprocess
+from drumline import linux
+from drumline.runtime.watch import supervisor
 from drumline.training.member.replicas.file_guard import FileGuard
 
 def write(name):
     pathlib.Path(f"{name}.new").write_text("x"), os.replace(f"{name}.new", f"{name}")
 
 guard = FileGuard(socket.socket(fileno=0))
+supervisor.start([guard.post])
 guard.await_lift()
-supervisor = guard._supervisor.pid
+[supervisor] = linux.child_pids()
 del guard
 gc.collect()
 if not (child := os.fork()):
@@ -198,6 +201,7 @@ def test_threads_and_children_write_after_the_switch_and_a_lost_supervisor_is_a_
 
 CONNECTS_UNDER_AN_ALARM = """
 import ctypes, errno, os, signal, socket
+from drumline.runtime.watch import supervisor
 from drumline.training.member.replicas.file_guard import FileGuard
 
 def connect_often(family, address, kind, waits):
@@ -223,7 +227,8 @@ def is_ended(family, address):
         return bool(failed) and ctypes.get_errno() == errno.EINTR
 
 overseer, theirs = socket.socketpair()
-FileGuard(theirs)
+guard = FileGuard(theirs)
+supervisor.start([guard.post])
 overseer.send(b".")  # A lifted guard is still asked.
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)

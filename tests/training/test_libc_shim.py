@@ -67,7 +67,7 @@ def test_the_library_loads_from_a_folder_with_a_space(tmp_path, monkeypatch):
     shutil.copy(libc_shim._path(), folder / "_libc_shim.abi3.so")
     monkeypatch.setattr(libc_shim, "__file__", str(folder / "libc_shim.py"))
     monkeypatch.setattr(libc_shim, "_path", libc_shim._path.__wrapped__)
-    command = [sys.executable, "-c", "from drumline import libc_shim; assert libc_shim.is_loaded"]
+    command = [sys.executable, "-c", "assert 'my code/_libc_shim' in open('/proc/self/maps').read()"]
     subprocess.run(command, env=libc_shim.added_to(dict(os.environ)), check=True)
 
 

@@ -7,7 +7,6 @@ import time
 from unittest.mock import Mock
 
 import numpy as np
-import polars as pl
 import pytest
 
 import drumline as dl
@@ -44,23 +43,6 @@ def test_hidden_state_that_matters_only_in_a_late_step_stops_the_run(connected):
     with pytest.raises(dl.GangFailedError, match="ran again after a restart, and tracked 'weights'"):
         train("late", in_step)
     assert dl.load_checkpoint("late").step == 20
-
-
-@pytest.mark.parametrize(
-    ("folder", "cause"),
-    [("", r"reads back \S*weights"), (".hidden", "tracked 'weights' came out differently")],
-)
-def test_a_file_that_lost_steps_wrote_in_native_code_stops_the_run(connected, tmp_path, folder, cause):
-    (tmp_path / folder).mkdir(exist_ok=True)
-
-    def in_step(gang, weights):
-        if gang.step % 10 == 5 and not gang.rank:
-            if os.path.exists(path := tmp_path / folder / "weights"):
-                weights += pl.read_parquet(path).item()
-            pl.DataFrame({"w": weights}).write_parquet(path)
-
-    with pytest.raises(dl.GangFailedError, match=cause):
-        train("native", in_step)
 
 
 def test_a_timing_that_is_taken_in_a_late_step_is_passed_over(connected):

@@ -3,6 +3,7 @@
 import mmap
 import os
 import struct
+import time
 import types
 
 import numpy as np
@@ -102,7 +103,7 @@ def test_a_bare_mapping_that_is_written_like_a_file_loses_no_record(path, way):
 @pytest.mark.parametrize("access", [mmap.ACCESS_WRITE, mmap.ACCESS_READ], ids=["written", "read"])
 def test_a_bare_mapping_gets_its_position_back(path, access):
     def fit(gang):
-        with open(path, "r+b") as file:
+        with open(path, "r+b" if access == mmap.ACCESS_WRITE else "rb") as file:
             cells, seen = mmap.mmap(file.fileno(), 0, access=access), b""
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
@@ -289,7 +290,7 @@ def test_assignments_hide_neither_a_wipe_nor_a_read_through_another_open(path, h
 def test_a_run_of_0_6_0_may_read_its_unchanged_input(path):
     def fit(gang):
         cells, total = np.load(path, mmap_mode="r+"), 0
-        gang._tracker.mapped.saved = dict  # That release kept nothing of such files.
+        gang._tracker.mapped.saved = lambda: {"files at": time.time_ns()}  # All that that release kept.
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
                 crash_once_saved(gang, "old", 4, at=6)

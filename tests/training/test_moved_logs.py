@@ -1,12 +1,11 @@
-"""A log lies on its rank's machine, which may be drained."""
+"""A log in `gang.folder` goes with its rank when the machine is drained."""
 
 PROGRAM = """
-import os, sys, tempfile, time
+import os, sys, time
 import drumline as dl
 
 def fit(gang, released):
-    os.chdir(tempfile.mkdtemp(dir=os.path.dirname(released)))
-    with open(path := "/proc/self/cwd/log", "a") as log:  # One path and another file, as on another machine.
+    with open(path := gang.folder / "log", "a") as log:
         for epoch in gang.epochs(1):
             for _ in epoch.batches(1):
                 print(gang.step, file=log)

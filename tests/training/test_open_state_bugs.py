@@ -1,7 +1,6 @@
 """Wrong results and leaks of saved state that are listed as known issues."""
 
 import contextlib
-import ctypes
 import os
 
 import numpy as np
@@ -9,7 +8,6 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from tests.support.seccomp import skip_without_file_guard
 from tests.training.programs import crash_once_saved
 from tests.training.test_first_set_up import holding_drawn_rows
 from tests.training.test_open_bugs import known, train
@@ -52,55 +50,6 @@ def test_an_estimator_that_set_up_drew_outlasts_a_restart():
 
     with OR_STOPPED:
         assert train(fit, "estimator", 1) == [1]
-
-
-@known("a hidden folder is the place for a cache that may be read")
-def test_a_native_file_of_lost_steps_is_noticed_in_a_hidden_folder(tmp_path):
-    (tmp_path / ".state").mkdir()
-    with OR_STOPPED:
-        assert reading_natively(str(tmp_path / ".state/count"), "hidden", adds=1) == [1]
-
-
-@known("only SQLite says whether such a file is read")
-def test_a_file_that_native_code_opens_to_read_and_write_is_noticed(tmp_path):
-    def fit(gang):
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "engine", 4, at=6)
-                with open(ctypes.CDLL(None).open(bytes(path), os.O_RDWR), "r+b") as file:
-                    count = len(file.read()) + file.write(b".")
-        return count
-
-    (path := tmp_path / "database").touch()
-    with OR_STOPPED:
-        assert train(fit, "engine", 1) == [12]
-
-
-def reading_natively(path, name, adds, has_seccomp=True):
-    def fit(gang):
-        if not has_seccomp:
-            gang._tracker.files._logs.native_reads.trail._watcher = None
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, name, 4, at=6)
-                if gang.step == 5:
-                    (pl.read_parquet(path) + adds).write_parquet(path)
-        return pl.read_parquet(path).item()
-
-    pl.DataFrame({"count": [0]}).write_parquet(path)
-    return train(fit, name, 1)
-
-
-@known("nothing reports native code's opens")
-def test_a_native_file_of_lost_steps_is_noticed_without_seccomp(tmp_path):
-    with OR_STOPPED:
-        assert reading_natively(str(tmp_path / "count"), "unwatched", adds=1, has_seccomp=False) == [1]
-
-
-@known("what it held at the checkpoint is not known", raises=dl.GangFailedError)
-def test_a_native_cache_that_lost_steps_wrote_alike_may_be_read(tmp_path):
-    skip_without_file_guard()
-    assert reading_natively(str(tmp_path / "cache"), "cache", adds=0) == [0]
 
 
 @known("that checkpoint does not say what set-up had given them")

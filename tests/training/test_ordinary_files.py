@@ -26,7 +26,8 @@ def lose():
 @step
 def run():
     threading.Thread(target=lose, daemon=True).start()
-    return dl.later(dl.train, fit, dl.range(120), workers=1, name="run", checkpoint_every=4)
+    options = dict(workers=1, name="run", checkpoint_every=4, unchecked=[top / "lost", top / "db"])
+    return dl.later(dl.train, fit, dl.range(120), **options)
 
 @step
 def check(run):

@@ -207,7 +207,7 @@ def fit(gang):
 
 if not os.path.islink("{tmp_path}/.pid"):
     os.symlink(str(os.getpid()), "{tmp_path}/.pid")
-dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000)
+dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000, unchecked=["{tmp_path}/.lost"])
 """
     shared_cluster.cli("submit", shared_cluster.write(program))
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]

@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from drumline.control import schema
 from drumline.control.old_progress import load_progress
 from drumline.control.outbox import Outbox
-from drumline.control.schema import MetricsRecord, ProgressRecord, StagesRecord, SummariesRecord
+from drumline.control.schema import (
+    FileNotesRecord,
+    MetricsRecord,
+    ProgressRecord,
+    StagesRecord,
+    SummariesRecord,
+)
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, StageProgress
 
@@ -52,6 +58,10 @@ class Archive:
         self._stages = {record.id: record.stages for record in schema.load(stored, StagesRecord)}
         self._unstored_stages: dict[str, float] = {}  # Since when, by job.
         self._summaries = {record.id: record.summaries for record in schema.load(stored, SummariesRecord)}
+        self._file_notes: dict[str, dict[int, bytes]] = {}  # By run and page.
+        for notes in schema.load(stored, FileNotesRecord):
+            id, _, page = notes.id.partition(".")
+            self._file_notes.setdefault(id, {})[int(page)] = notes.notes
 
     def progress(self, run: str) -> GangProgress:
         return self._runs[run].progress if run in self._runs else GangProgress(run)
@@ -71,6 +81,21 @@ class Archive:
             self._outbox.save(SummariesRecord(run, summaries))
         elif self._summaries.pop(run, None):
             self._outbox.delete(SummariesRecord, run)
+
+    def file_notes(self, run: str) -> list[bytes]:
+        pages = self._file_notes.get(run, {})
+        return [pages.get(page, b"") for page in range(max(pages, default=-1) + 1)]
+
+    def store_file_notes(self, run: str, page: int, notes: bytes) -> None:
+        if notes:
+            self._file_notes.setdefault(run, {})[page] = notes
+            self._outbox.save(FileNotesRecord(f"{run}.{page}", notes))
+        elif self._file_notes.get(run, {}).pop(page, None):
+            self._outbox.delete(FileNotesRecord, f"{run}.{page}")
+
+    def drop_file_notes(self, run: str) -> None:
+        for page in self._file_notes.pop(run, {}):
+            self._outbox.delete(FileNotesRecord, f"{run}.{page}")
 
     def note_progress(self, progress: GangProgress, has_ended: bool) -> None:
         run = self._run(progress.run)
@@ -129,6 +154,7 @@ class Archive:
 
     def forget_run(self, id: str) -> None:
         self.store_summaries(id, b"")
+        self.drop_file_notes(id)
         if run := self._runs.pop(id, None):
             self._delete_log(run)
             self._outbox.delete(ProgressRecord, id)

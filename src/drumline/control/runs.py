@@ -23,6 +23,7 @@ from drumline.protocol.control_messages import (
     NotRecordedError,
     OpenRun,
     Run,
+    StoreFileNotes,
     StoreSummaries,
 )
 from drumline.protocol.needs import Need
@@ -107,14 +108,17 @@ class Runs:
         run = replace(run, lives=self._lives_before(gang))
         self._generations.reply_with_saved(call, gang, lambda saved: replace(run, saved=saved))
 
+    def _kin_of(self, gang: GangRun) -> list[GangRun]:
+        """The runs that may have trained past its checkpoint."""
+        if gang.record.saved and not gang.owns_checkpoint:
+            return [each for each in self.all.values() if each.checkpoint_owner == gang.checkpoint_owner]
+        return [gang]
+
     def _lives_before(self, gang: GangRun) -> tuple[tuple[float, float | None], ...]:
         """A backup does not know when its run ended."""
-        kin = [gang]
-        if gang.record.saved and not gang.owns_checkpoint:
-            kin = [each for each in self.all.values() if each.checkpoint_owner == gang.checkpoint_owner]
         return tuple(
             (record.started_at or 0, None if record.restored else record.ended_at)
-            for record in (each.record for each in kin)
+            for record in (each.record for each in self._kin_of(gang))
             if record.generations or record.restored
         )
 
@@ -244,6 +248,15 @@ class Runs:
     def store_summaries(self, request: StoreSummaries) -> None:
         if self.checked(request.caller, request.run).record.saved == request.artifact:
             self._archive.store_summaries(request.artifact.owner, request.summaries)
+
+    def store_file_notes(self, request: StoreFileNotes) -> None:
+        if self.checked(request.caller, request.run).record.state == "open":
+            self._archive.store_file_notes(request.run, request.page, request.notes)
+
+    def file_notes(self, gang: GangRun) -> tuple[list[bytes], list[bytes]]:
+        others = (each.record.id for each in self._kin_of(gang) if each is not gang)
+        inherited = [page for run in others for page in self._archive.file_notes(run)]
+        return self._archive.file_notes(gang.record.id), inherited
 
     def fail(self, gang: GangRun, error: str, cancelled: bool = False, cause: bytes | None = None) -> None:
         if gang.record.state == "open":
@@ -422,6 +435,8 @@ class Runs:
             )
         self._archive.store_run(record.id, has_ended=False)
         self._archive.store_summaries(record.id, request.summaries)
+        if artifact.final:
+            self._archive.drop_file_notes(record.id)
         if not record.may_be_withdrawn:
             record.is_unconfirmed, record.confirmed, record.stands = True, record.saved, False
         record.saved, record.restored = artifact, None

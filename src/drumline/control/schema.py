@@ -300,6 +300,13 @@ class SummariesRecord(Record):
     summaries: bytes
 
 
+class FileNotesRecord(Record):
+    """A page of a run's notes on files. Their ids are r1.0, r1.1 and so on."""
+
+    folder = "files"
+    notes: bytes
+
+
 class StagesRecord(Record):
     """Of the job with this id."""
 

@@ -87,6 +87,8 @@ class ProgramService:
             messages.Commit: runs.commit,
             messages.StoreSummaries: answering(runs.store_summaries),
             messages.GetSummaries: answering(lambda request: state.archive.summaries(request.owner)),
+            messages.StoreFileNotes: answering(runs.store_file_notes),
+            messages.GetFileNotes: answering(lambda request: runs.file_notes(runs.get(request.run))),
             messages.FailRun: answering(lambda r: runs.fail(run_of(r), r.error, r.cancelled, r.cause)),
             messages.FindCheckpoint: runs.reply_checkpoint,
             messages.FinishUnchanged: answering(lambda request: runs.finish_unchanged(run_of(request))),

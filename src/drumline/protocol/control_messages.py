@@ -427,6 +427,21 @@ class GetSummaries(Request[bytes], id=131):
     owner: str
 
 
+class StoreFileNotes(Request[None], id=132):
+    """A page of the changes to files that a run's steps have made since its checkpoint. It is kept unread."""
+
+    caller: Caller
+    run: str
+    page: int
+    notes: bytes  # Empty to drop the page.
+
+
+class GetFileNotes(Request[tuple[list[bytes], list[bytes]]], id=133):
+    """The run's own pages, and those of the others that saved or resumed the checkpoint it resumes."""
+
+    run: str
+
+
 class FailRun(Request[None], id=120):
     caller: Caller
     run: str

@@ -33,15 +33,25 @@ def call_in_session(address: str | None, function: Callable[[*Arguments], T], *a
     return result
 
 
+def call_at(address: str, key: bytes, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    """The same from a worker's helper process."""
+    request = CallInSession(pickle.dumps((function, arguments)))
+    result: T = pickle.loads(_call(address, key, request, "a worker's helper"))
+    return result
+
+
 def call_patiently(address: str | None, request: Request[R]) -> R:
     worker = current_worker()
-    address = address or worker.environment.driver
+    return _call(address or worker.environment.driver, worker.key, request, f"node {worker.node.id}")
+
+
+def _call(address: str, key: bytes, request: Request[R], caller: str) -> R:
     for _ in attempts(_RECONNECT_FOR_S, _RECONNECT_PAUSE_S):
         try:
-            return session_sockets.call(address, worker.key, request)
+            return session_sockets.call(address, key, request)
         except ConnectionLostError as error:
             problem = str(error)
-    raise ClusterUnavailableError(f"node {worker.node.id} cannot reach the program at {address}: {problem}")
+    raise ClusterUnavailableError(f"{caller} cannot reach the program at {address}: {problem}")
 
 
 async def answer_call(session: object, _: Connection, request: CallInSession) -> bytes:

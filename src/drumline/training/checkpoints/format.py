@@ -180,12 +180,13 @@ class RankState(Struct, frozen=True):
     per_rank: list[str] | None = None  # The names given to `track_per_rank`. New in format 5.
     series: int = 0  # Tells the run, and those that resume it, from all others. New in format 5.
     tables: TablesByMoment = {}  # With this rank's rows.
+    folder: Packed | None = None  # `gang.folder`, unless it is empty. New in format 7.
 
     def digests(self) -> Iterator[str]:
         """Those of its tables are left out, since they are read only where they are needed."""
         carried = self.carried.packed() if self.carried else ()
         others = self.anchors, self.generators, self.value, self.marks, self.shapes, self.set_up, self.made
-        for packed in (*self.tracked.values(), *others, *carried):
+        for packed in (*self.tracked.values(), *others, self.folder, *carried):
             if packed:
                 yield from packed.digests()
         states = (each.state for each in (self.epoch_start, self.left_epoch) if each)

@@ -10,7 +10,7 @@ from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.messages import Module
 from drumline.runtime.session import Session
-from drumline.training import repeats, written_files
+from drumline.training import repeats
 from drumline.training.messages import StepSummary
 from drumline.training.old import samples as old_samples
 from drumline.training.old.samples import OldSummary
@@ -131,7 +131,6 @@ class RepeatCheck:
     def on_saved(self, artifact: Artifact) -> None:
         self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, [])}
         self._repeats.on_saved(artifact.step)
-        written_files.on_saved(self._run, artifact.step)
         if self.last.step <= artifact.step:
             self.last = LastStep()
         self._send_soon()

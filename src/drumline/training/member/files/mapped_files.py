@@ -9,11 +9,12 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Collection, Hashable, Mapping
-from time import monotonic
+from time import monotonic, sleep
 from typing import Any
 
 import numpy as np
 
+from drumline import linux
 from drumline.errors import ResumeError
 from drumline.runtime.session_calls import call_in_session
 from drumline.training import written_files
@@ -22,7 +23,6 @@ from drumline.training.member.carried import arrays, mappings
 from drumline.training.member.carried.baseline import Baseline, SeenObject
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.files.mapped_reads import MappedReads, is_used
-from drumline.training.member.files.trail import now_ns
 from drumline.training.member.files.write_only import only_assigns_into
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.set_up.record import written_name
@@ -61,7 +61,7 @@ class MappedFiles:
     def begin(self, launch: Launch) -> None:
         """Call before the training function runs."""
         self._launch, self._reads = launch, MappedReads()
-        self._began_ns = now_ns() if launch.resumption else 0
+        self._began_ns = _now_ns() if launch.resumption else 0
         self._is_mid_epoch = bool(launch.resumption and launch.resumption.position.batch)
 
     def restore(self, saved: Mapping[str, Any]) -> None:
@@ -214,6 +214,17 @@ def _array_of(node: SeenObject) -> Any:
 def _variable_of(node: SeenObject) -> str:
     is_global = str(node.path[0]).endswith("<globals>")
     return written_name(".".join(map(str, node.path[: 1 + is_global])))
+
+
+def _now_ns() -> int:
+    """Parts files that have changed from those that will. Before Linux 6.13 it waits for a clock tick."""
+    with open(linux.memfd_create("drumline-clock")) as clock:
+        before = os.fstat(fd := clock.fileno()).st_ctime_ns
+        os.utime(fd)
+        while (now := os.fstat(fd).st_ctime_ns) == before:
+            sleep(0.0002)
+            os.utime(fd)
+        return now
 
 
 def _changed_ns(file: mappings.MappedFile) -> int:

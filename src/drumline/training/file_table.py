@@ -1,0 +1,162 @@
+"""The one-way rule: a run's loop may read a file or change it, but not both. No I/O.
+
+The driver has the table, and each member's supervisor asks it before a call is made.
+"""
+
+from collections.abc import Callable, Iterable
+from posixpath import dirname
+from typing import Literal, NamedTuple
+
+Kind = Literal["read", "list", "change", "replace", "remove"]  # To replace is to write whole, or to make.
+Place = tuple[int, int]  # A step and an epoch. No checkpoint is taken while it stays the same.
+
+
+class Turn(NamedTuple):
+    generation: int
+    place: Place
+    rank: int
+    is_below: bool  # The loop is over.
+
+
+class Use(NamedTuple):
+    kind: Kind
+    name: str
+    size: int | None = None  # As a change found it, or None if there was no such file.
+    source: str = ""  # An earlier step's file that is renamed to this one.
+
+
+class Note(NamedTuple):
+    """A change that a restart must know of, if its step is lost."""
+
+    place: Place
+    rank: int
+    use: Use
+
+
+class Verdict(NamedTuple):
+    refusal: str = ""
+    is_lasting: bool = False  # The same read or listing need not be asked about again.
+    digest: int | None = None  # The read is right only if the file has it.
+
+
+class _Change(NamedTuple):
+    replaced_in: tuple[int, Place] | None = None  # The generation and place, if it was last written whole.
+    digest: int | None = None  # If the checkpoint has it as written whole, and this generation has not.
+    is_new: bool = False  # The table first heard of it in that place, where it was made.
+
+
+class FileTable:
+    def __init__(self, notes: Iterable[Note] = ()) -> None:
+        self.notes = list(notes)  # Oldest first, of steps that are not saved.
+        self._generation = -1
+        self._changes = {note.use.name: _Change() for note in self.notes}
+        self._changed_folders = set(map(dirname, self._changes))
+        self._read: set[str] = set()
+        self._listed: set[str] = set()
+        self._noted: set[tuple[str, int]] = set()  # Names and ranks, in this generation.
+        self._writers: dict[str, set[int]] = {}
+
+    def begin_generation(self, generation: int) -> None:
+        self._generation, self._noted = generation, set()
+        self._changes = dict.fromkeys(self._changes, _Change())
+
+    def rejoin(self, rank: int, saved: dict[str, int | None], start: Place) -> list[Note]:
+        """Take the digests of a rank's saved files. Returns lost steps' first note on each file."""
+        for name, digest in saved.items():
+            self._changes[name] = _Change(digest=digest)
+            self._changed_folders.add(dirname(name))
+            self._writers.setdefault(name, set()).add(rank)
+        first: dict[str, Note] = {}
+        for note in self.notes:
+            if note.place >= start:
+                first.setdefault(note.use.name, note)
+                self._writers.setdefault(note.use.name, set()).add(note.rank)
+        return list(first.values())
+
+    def on_saved(self, step: int) -> None:
+        """A lost note that is older than a saved one of its file has been overtaken."""
+        saved: set[str] = set()
+        kept = []
+        for note in reversed(self.notes):
+            if note.place[0] < step:
+                saved.add(note.use.name)
+            elif note.use.name not in saved:
+                kept.append(note)
+        self.notes = kept[::-1]
+
+    def changed(self) -> tuple[set[str], set[str]]:
+        """The files, and their folders."""
+        return set(self._changes), set(self._changed_folders)
+
+    def is_only_writer(self, rank: int, name: str) -> bool:
+        return self._writers.get(name, {rank}) == {rank}
+
+    def judge(self, turn: Turn, use: Use) -> Verdict:
+        if turn.generation != self._generation:
+            return Verdict("its generation is over")
+        if use.kind in ("read", "list"):
+            return self._judge_look(turn, use)
+        if use.name in self._read:
+            return Verdict(refusal_of("read", use.name))
+        if dirname(use.name) in self._listed:
+            return Verdict(refusal_of("list", dirname(use.name)))
+        self._change(turn, use)
+        return Verdict()
+
+    def _judge_look(self, turn: Turn, use: Use) -> Verdict:
+        change = self._changes.get(use.name)
+        if change and change.replaced_in == turn[:2]:
+            return Verdict()
+        if use.kind == "list":
+            if use.name in self._changed_folders:
+                return Verdict(refusal_of("list", use.name))
+            self._listed.add(use.name)
+        elif not change:
+            self._read.add(use.name)
+        elif turn.is_below and (change.replaced_in or change.digest is not None):
+            return Verdict(digest=change.digest)
+        else:
+            return Verdict(refusal_of("read", use.name))
+        return Verdict(is_lasting=True)
+
+    def _change(self, turn: Turn, use: Use) -> None:
+        name, before = use.name, self._changes.get(use.name)
+        is_fresh = before is not None and before.replaced_in == turn[:2]
+        if not is_fresh and (
+            use.size is None or use.kind == "remove" or (name, turn.rank) not in self._noted
+        ):
+            self.notes.append(Note(turn.place, turn.rank, use))
+        if use.kind == "remove" and before and is_fresh and before.is_new:  # A temporary file.
+            del self._changes[name]
+            self._changed_folders.discard(name)
+            self._noted.discard((name, turn.rank))
+            self._writers.pop(name, None)
+            return
+        self._noted.add((name, turn.rank))
+        self._writers.setdefault(name, set()).add(turn.rank)
+        self._changed_folders.add(dirname(name))
+        if not is_fresh:
+            is_whole = use.kind == "replace"
+            self._changes[name] = _Change(
+                turn[:2] if is_whole else None, None, not before and use.size is None
+            )
+        elif use.kind == "remove" or use.source:
+            self._changes[name] = _Change()
+
+
+def refusal_of(kind: Kind, name: str) -> str:
+    did = "lists and changes the folder" if kind == "list" else "reads and changes"
+    return (
+        f"the training loop both {did} {name or '.'}, so after a restart it could see what lost steps left. "
+        "Keep it in gang.folder, which is saved with each checkpoint. If its contents do not matter to the "
+        f"result, pass unchecked=[{name or '.'!r}] to train"
+    )
+
+
+# In a driver, by run: calls a method of its table, and returns once the new notes are stored.
+askers: dict[str, Callable[..., object]] = {}
+
+
+def ask(run: str, method: str, *arguments: object) -> object:
+    """For `call_in_session`. None if the run has ended."""
+    return asker(method, *arguments) if (asker := askers.get(run)) else None

@@ -1,0 +1,328 @@
+"""In a member's supervisor: turns system calls into uses of files, and asks the driver's table about them.
+
+It loads installed libraries only once the loop has used a file.
+"""
+
+import contextlib
+import errno
+import os
+import re
+import socket
+import stat
+import struct
+import sys
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from drumline import seccomp
+from drumline.training import file_table
+from drumline.training.file_table import Kind, Place, Turn, Use, Verdict, refusal_of
+from drumline.training.member.files.mailbox import Mailbox, Terms
+from drumline.training.member.files.repeated_lines import RepeatedLines
+
+CALLS = (
+    *("open", "openat", "openat2", "creat", "truncate", "mkdir", "mkdirat", "rmdir", "unlink", "unlinkat"),
+    *("rename", "renameat", "renameat2", "link", "linkat", "symlink", "symlinkat", "io_uring_setup"),
+)
+FOLDER_NAME = "drumline-gang-folder-"  # Each process's `gang.folder` begins so.
+Saved = tuple[int | None, int | None]  # A file's size, or None for a folder, and its digest if it is whole.
+_CWD = "/proc/self/cwd/"
+_NO_NAME = os.O_TMPFILE & ~os.O_DIRECTORY
+
+
+class _RefusedError(Exception):
+    pass
+
+
+class Judge:
+    """It has one method for each of the member's requests."""
+
+    def __init__(self, orders: int, memory: int) -> None:
+        self._orders, self._mailbox = socket.socket(fileno=orders), Mailbox(memory)
+        self.sources = {orders: self._take_order}
+        self._is_on = False
+        self._refusal = ""
+        self._passes: dict[int, bytes] = {}  # By thread: the path of its next call, which is not the loop's.
+        self._looked_at: set[tuple[Kind, str]] = set()
+        self._changed: tuple[set[str], set[str]] | None = None  # Once the driver has heard of enough reads.
+        self._own: dict[str, Place | None] = {}  # What this process has changed, and where it was replaced.
+        self._touched: set[str] = set()  # Since the last snapshot.
+
+    def begin(
+        self, terms: Terms, missing: set[str], logs: dict[str, int], open_files: dict[str, int]
+    ) -> None:
+        """`missing` has the files that should be there, and `logs` the sizes that those should have."""
+        self._terms, self._missing, self._is_on = terms, missing, True
+        self.leave_out(terms.outside)
+        self._lines = RepeatedLines(
+            {terms.path_of(name): size for name, size in logs.items()}, self._is_alone
+        )
+        sys.path += terms.imports
+        with self._refusing():
+            for path, flags in open_files.items():
+                self._judge(self._opening(path, flags & (os.O_ACCMODE | os.O_APPEND)))
+
+    def save(self, held: set[str]) -> dict[str, Saved | None]:
+        """Of the files that have changed since the last call, or are `held` open. None if one has gone."""
+        saved: dict[str, Saved | None] = {}
+        for name in self._touched | (self._own.keys() & held):
+            path = self._terms.path_of(name)
+            if name in held:
+                self._own[name] = None
+            if not os.path.isfile(path):
+                saved[name] = (None, None) if os.path.isdir(path) else None
+            elif self._own.get(name):
+                saved[name] = _size_of(path), digest_of(path)
+            else:
+                saved[name] = self._lines.settle(path), None
+        self._touched.clear()
+        return saved
+
+    def leave_out(self, pattern: str) -> None:
+        self._outside = re.compile(pattern)
+
+    def refusal(self) -> str:
+        return self._refusal
+
+    def is_missing(self, name: str) -> bool:
+        return name in self._missing
+
+    def answer(self, question: seccomp.Question) -> int:
+        if question.call == "io_uring_setup":  # Its opens would not be seen, so its user makes plain calls.
+            return errno.ENOSYS
+        if not self._is_on or question.call not in CALLS:
+            return 0
+        with self._refusing():
+            try:
+                uses = list(self._uses_of(question))
+            except (OSError, ValueError, OverflowError):  # The call will fail, or its caller has ended.
+                return 0
+            self._judge(uses)
+            is_removed_again = uses and uses[0].kind == "remove" and uses[0].size is None
+            return seccomp.SUCCEED if is_removed_again else 0
+        return errno.EACCES
+
+    def _take_order(self) -> bool:
+        try:
+            order = self._orders.recv(8192)
+        except ConnectionError:
+            return False
+        if order == b"?":
+            method, arguments = self._mailbox.take()
+            self._mailbox.put(getattr(self, method)(*arguments))
+            with contextlib.suppress(ConnectionError):
+                self._orders.send(b".")
+        elif order:
+            thread, _, path = order.partition(b" ")
+            self._passes[int(thread)] = path
+        return bool(order)
+
+    @contextlib.contextmanager
+    def _refusing(self) -> Iterator[None]:
+        try:
+            yield
+        except _RefusedError as error:
+            self._refusal = self._refusal or str(error)
+            self._mailbox.refuse()
+
+    def _uses_of(self, question: seccomp.Question) -> Iterator[Use]:
+        call = question.call
+        if call.startswith("symlink"):
+            question.arguments.pop(0)
+        start, given = question.take_name()
+        if self._passes.pop(question.pid, None) == os.fsencode(given):
+            return
+        path = _joined(question.pid, start, given)
+        if "open" in call or call in ("creat", "truncate"):
+            flags = _flags_of(question)
+            if flags & (os.O_PATH | _NO_NAME) or self._is_outside(os.path.normpath(given).removeprefix(_CWD)):
+                return
+            if not (flags & os.O_DIRECTORY and self._is_childs_import(question.pid, path)):
+                yield from self._opening(path, flags)
+        elif call.startswith(("rename", "link")):
+            source, target = _entry(path), _entry(_joined(question.pid, *question.take_name()))
+            yield from self._moving(source, target, stays=call.startswith("link"))
+        elif not self._is_outside(path := _entry(path)):
+            use = self._use("remove" if call.startswith(("unlink", "rmdir")) else "replace", path)
+            if (use.size is None) == (use.kind == "replace") or use.name in self._missing:
+                yield use
+
+    def _opening(self, given: str, flags: int) -> Iterator[Use]:
+        """An open that is bound to fail is only a test of the path."""
+        if given.startswith("/proc/self/") or self._is_outside(path := _resolved(given)):
+            return
+        name, mode = self._terms.name_of(path), flags & os.O_ACCMODE
+        is_there = os.path.exists(path)
+        if flags & os.O_DIRECTORY:
+            yield from [Use("list", name)] * os.path.isdir(path)
+            return
+        if is_there and (flags & os.O_EXCL or not os.path.isfile(path)):
+            return
+        if name in self._missing and (flags & os.O_EXCL or not flags & os.O_CREAT):
+            raise _RefusedError(refusal_of("read", name))
+        if not (is_there or flags & os.O_CREAT):
+            return
+        is_whole = bool(flags & (os.O_TRUNC | os.O_EXCL))
+        if mode != os.O_WRONLY and not is_whole:
+            yield Use("read", name)
+            if os.path.islink(given) and not self._is_outside(link := _entry(given)):
+                yield Use("read", self._terms.name_of(link))
+        if flags & os.O_APPEND:
+            self._lines.settle(path)
+        if mode != os.O_RDONLY or not is_there:
+            yield self._use("replace" if is_whole else "change", path)
+
+    def _moving(self, source: str, target: str, stays: bool) -> Iterator[Use]:
+        """The new name counts as written whole only if the old one was, in this step."""
+        if not os.path.lexists(source):
+            return
+        name = self._terms.name_of(source)
+        is_fresh = self._is_outside(source) or self._own.get(name) == self._mailbox.place
+        tree = () if os.path.islink(source) else os.walk(source)
+        below = [f"{top}/{each}".removeprefix(source) for top, *names in tree for each in names[0] + names[1]]
+        for rest in "", *below:
+            if not (stays or self._is_outside(source + rest)):
+                yield self._use("remove", source + rest)
+            if self._is_outside(target + rest):
+                if not is_fresh:
+                    yield Use("read", name + rest)
+            elif is_fresh or stays:
+                yield self._use("replace" if is_fresh else "change", target + rest)
+            else:
+                yield self._use("change", target + rest)._replace(source=name + rest)
+
+    def _use(self, kind: Kind, path: str) -> Use:
+        return Use(kind, self._terms.name_of(path), _size_of(path))
+
+    def _is_outside(self, path: str) -> bool:
+        if FOLDER_NAME in path and f"/{self._terms.gang_folder}/" not in f"{path}/":
+            raise _RefusedError(
+                f"the training loop uses {path}, which was gang.folder in another process. Make paths from "
+                "gang.folder itself, and do not keep what `resolve` or `realpath` gives for it"
+            )
+        return bool(self._outside.match(path))
+
+    def _is_childs_import(self, pid: int, path: str) -> bool:
+        """A Python that the loop has started lists the folders from which it imports."""
+        return (
+            _resolved(path) in (*self._terms.imports, _resolved(f"/proc/{pid}/cwd"))
+            and not os.path.exists(f"/proc/{os.getppid()}/task/{pid}")
+            and os.path.samefile(f"/proc/{pid}/exe", sys.executable)
+        )
+
+    def _judge(self, uses: Iterable[Use]) -> None:
+        for use in uses:
+            if use.kind in ("read", "list"):
+                self._judge_look(use)
+            else:
+                self._judge_change(use)
+
+    def _judge_look(self, use: Use) -> None:
+        if use[:2] in self._looked_at:
+            return
+        if len(self._looked_at) >= self._terms.most_looks:
+            # A result can only be spoilt by the changes of earlier generations, which are all among these.
+            self._changed = self._changed or self._ask("changed") or (set(), set())
+            if use.name not in self._changed[use.kind == "list"]:
+                return
+        verdict = self._verdict_on(use)
+        if verdict.digest is not None and verdict.digest != digest_of(self._terms.path_of(use.name)):
+            raise _RefusedError(
+                f"the code below the loop reads {use.name}, which is not as the saved steps left it. "
+                "Keep it in gang.folder, which is saved with each checkpoint"
+            )
+        if verdict.is_lasting:
+            self._looked_at.add(use[:2])
+
+    def _judge_change(self, use: Use) -> None:
+        name, place = use.name, self._mailbox.place
+        is_fresh = self._own.get(name) == place
+        is_plain_change = use.kind == "change" and use.size is not None and not use.source
+        if not (is_plain_change and name in self._own and (is_fresh or not self._own[name])):
+            self._verdict_on(use)
+        if use.kind == "remove":
+            self._own.pop(name, None)
+        elif not (is_fresh and is_plain_change):
+            self._own[name] = place if use.kind == "replace" else None
+        if not is_plain_change:
+            self._lines.forget(self._terms.path_of(name))
+        if self._changed:
+            self._changed[0].add(name)
+            self._changed[1].add(os.path.dirname(name))
+        self._touched.add(name)
+        self._missing.discard(name)
+        self._mailbox.count_change()
+
+    def _verdict_on(self, use: Use) -> Verdict:
+        terms, mailbox = self._terms, self._mailbox
+        turn = Turn(terms.generation, mailbox.place, terms.rank, mailbox.is_below)
+        verdict: Verdict = self._ask("judge", turn, use) or Verdict("its run is over")
+        if verdict.refusal:
+            raise _RefusedError(verdict.refusal)
+        return verdict
+
+    def _is_alone(self, path: str) -> bool:
+        return bool(self._ask("is_only_writer", self._terms.rank, self._terms.name_of(path)))
+
+    def _ask(self, method: str, *arguments: object) -> Any:
+        """If the driver cannot be reached, this process ends, and the member with it."""
+        from drumline.errors import Error
+        from drumline.runtime.session_calls import call_at
+
+        try:
+            return call_at(
+                self._terms.driver, self._terms.key, file_table.ask, self._terms.run, method, *arguments
+            )
+        except (Error, OSError):
+            sys.exit(1)
+
+
+def digest_of(path: str) -> int | None:
+    from xxhash import xxh3_64
+
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        digest = xxh3_64()
+        while data := file.read(2**20):
+            digest.update(data)
+        return digest.intdigest()
+    return None
+
+
+def _flags_of(question: seccomp.Question) -> int:
+    if question.call == "openat2":
+        return int(struct.unpack("Q", question.read(question.arguments[0], 8))[0])
+    fixed = {"creat": os.O_WRONLY | os.O_CREAT | os.O_TRUNC, "truncate": os.O_WRONLY}
+    return fixed.get(question.call, question.arguments[0])
+
+
+def _size_of(path: str) -> int | None:
+    try:
+        found = os.lstat(path)
+    except OSError:
+        return None
+    return found.st_size if stat.S_ISREG(found.st_mode) else 0
+
+
+def _joined(pid: int, start: str, given: str) -> str:
+    """Other paths through `/proc/self` stay, and lead to `gang.folder`, or are Drumline's own."""
+    if given.startswith(_CWD):
+        return f"/proc/{pid}/cwd/{given.removeprefix(_CWD)}"
+    return os.path.join(start, given)
+
+
+def _resolved(path: str) -> str:
+    """As `realpath`, which would take longer than all the rest."""
+    try:
+        fd = os.open(path, os.O_PATH)
+    except OSError:
+        return os.path.realpath(path)
+    try:
+        return os.readlink(f"/proc/self/fd/{fd}")
+    finally:
+        os.close(fd)
+
+
+def _entry(path: str) -> str:
+    """With the links among its folders followed."""
+    folder, name = os.path.split(path.rstrip("/"))
+    return path if path.startswith("/proc/self/") else os.path.join(_resolved(folder), name)

@@ -1,0 +1,224 @@
+"""A member's side of the watch on the files that its loop uses outside `gang.folder`."""
+
+import contextlib
+import errno
+import os
+import re
+import socket
+import sys
+import threading
+from collections.abc import Iterable, Mapping
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+from drumline import durable, linux
+from drumline.errors import GangFailedError
+from drumline.runtime.context import current_worker, goes_with_the_job
+from drumline.runtime.ownership import PYTHONS_FOLDERS
+from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.watch import supervisor
+from drumline.training import file_table
+from drumline.training.checkpoints.format import Position
+from drumline.training.member.carried import mappings
+from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.files import judge, lost_files, unwatched_files
+from drumline.training.member.files.judge import Saved
+from drumline.training.member.files.mailbox import HEAD_BYTES, Mailbox, Terms
+from drumline.training.member.files.open_files import Buffers, open_files
+from drumline.training.member.files.set_up_reads import SetUpReads
+from drumline.training.messages import Launch
+from drumline.unwatched import unwatched
+
+MOST_LOOKS, FEWEST_LOOKS_OF_A_RANK = 4096, 16  # So that the driver's work does not grow with the data.
+_LOOKS = frozenset({"open", "os.listdir", "os.scandir"})
+# By audit event, which of its arguments is the first path of the system call.
+_EVENTS = dict.fromkeys(
+    [*_LOOKS, "os.mkdir", "os.remove", "os.rmdir", "os.rename", "os.link", "os.truncate"], 0
+)
+_EVENTS |= {"os.symlink": 1, "sqlite3.connect": 0}
+
+
+class FileWatch:
+    """It does nothing before `start`. A checkpoint has the names of the files that it saw change."""
+
+    def __init__(self) -> None:
+        self.set_up_reads = SetUpReads()
+        self._saved: dict[str, Saved] = {}
+        self._unsynced: set[str] = set()
+        self._mailbox: Mailbox | None = None
+        self._is_on = False  # From the loop's beginning.
+        self._missing: set[str] = set()  # Files that were there at the checkpoint, and are not.
+        self._log_sizes: dict[str, int] = {}  # As at the checkpoint.
+        self._buffers, self._lock = Buffers(), threading.Lock()
+        self.follows_a_start = False  # If so, no rank may begin its loop before all have come as far.
+
+    def start(
+        self, launch: Launch, link: DriverLink, gang_folder: str, others: list[supervisor.Post]
+    ) -> None:
+        """Call before any of the user's code runs, since set-up's children need the filter too."""
+        sender, worker = launch.sender, current_worker()
+        self._link, self._unchecked = link, [os.path.abspath(each) for each in launch.spec.unchecked]
+        top = os.path.join(os.getcwd(), "")
+        self._terms = Terms(
+            worker.environment.driver,
+            worker.key,
+            sender.run,
+            sender.generation,
+            sender.rank,
+            max(MOST_LOOKS // len(launch.peers), FEWEST_LOOKS_OF_A_RANK),
+            top if goes_with_the_job(top) else "",
+            gang_folder,
+        )
+        self._leave_out([])  # That may try a write, which a replica's guard would see.
+        os.ftruncate(memory := linux.memfd_create("drumline-files"), HEAD_BYTES)
+        self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        post = supervisor.Post(judge.__name__, [theirs.detach(), os.dup(memory)], dict.fromkeys(judge.CALLS))
+        try:
+            supervisor.start([*others, post])
+        except OSError as error:
+            raise GangFailedError(
+                f"node {worker.node.id} cannot watch the files that the loop uses ({error}), so a restart "
+                "could read what lost steps left. That needs Linux 5.7 with seccomp. To train without the "
+                "watch, pass deterministic=False"
+            ) from None
+        self._mailbox = Mailbox(memory)
+        sys.addaudithook(self._on_event)
+
+    def rejoin(self, launch: Launch, state: Mapping[str, Any]) -> None:
+        """Undo what lost steps did to the names of files. `state` is the checkpoint's."""
+        terms = self._terms
+        for name, saved in (state.get("changed") or _of_format_6(state)).items():
+            if not self._outside.match(
+                path := terms.path_of(name) if "changed" in state else os.path.realpath(name)
+            ):
+                self._saved[terms.name_of(path)] = saved
+        if launch.sender.replica:
+            return
+        start = launch.resumption.position if launch.resumption else Position()
+        digests = {name: digest for name, (_, digest) in self._saved.items()}
+        place = start.step, start.epoch
+        notes: Any = call_in_session(None, file_table.ask, terms.run, "rejoin", terms.rank, digests, place)
+        lost = {
+            each.use.name: each
+            for each in notes or ()
+            if not self._outside.match(terms.path_of(each.use.name))
+        }
+        created = [each.use for each in lost.values() if each.use.size is None and each.use.kind != "remove"]
+        lost_files.set_aside(
+            (terms.path_of(use.name), use.source and terms.path_of(use.source)) for use in created
+        )
+        for name, (size, _) in self._saved.items():
+            if size is None:
+                with contextlib.suppress(OSError):
+                    os.makedirs(terms.path_of(name), exist_ok=True)
+        found = {name: each.use.size for name, each in lost.items() if each.rank == terms.rank}
+        found |= {name: size for name, (size, digest) in self._saved.items() if digest is None}
+        self._log_sizes = {name: size for name, size in found.items() if size is not None}
+        self._missing = {name for name, each in lost.items() if each.use.kind == "remove"}
+        self._missing |= self._saved.keys() | self._log_sizes.keys()
+        self.follows_a_start = True
+
+    def enter(self, step: int, epoch: int, is_below: bool) -> None:
+        """Call before the user's code runs, from the loop's beginning on."""
+        if self._mailbox:
+            self._mailbox.move_to(step, epoch, is_below)
+            if not self._is_on:
+                self._begin()
+
+    def check(self) -> None:
+        """The refused call has failed, which the user's code may have caught."""
+        if self._mailbox and self._mailbox.is_refused:
+            self._link.halt_for(GangFailedError(self._ask("refusal")))
+
+    @property
+    def changes(self) -> int:
+        return self._mailbox.changes if self._mailbox else 0
+
+    def saved(self) -> dict[str, Saved]:
+        self.check()
+        if self.changes:
+            held = self._buffers.flush(lambda path: not self._outside.match(path))
+            for name, now in self._ask("save", {self._terms.name_of(each.path) for each in held}).items():
+                if now:
+                    self._saved[name] = now
+                    self._unsynced.add(self._terms.path_of(name))
+                else:
+                    self._saved.pop(name, None)
+        return self._saved
+
+    def sync(self, others: Iterable[str]) -> None:
+        """Before a snapshot, since a saved step does not run again to write its files."""
+        for path in filter(os.path.isfile, {*self._unsynced, *others}):
+            try:
+                with unwatched(path) as same:
+                    durable.sync(same)
+            except OSError as error:  # It may have gone, and some file systems have no such call.
+                if error.errno not in (errno.ENOENT, errno.EACCES, errno.EINVAL, errno.ENOTSUP):
+                    raise OSError(error.errno, error.strerror, path) from None
+        self._unsynced.clear()
+
+    def _begin(self) -> None:
+        self._is_on = True
+        self._leave_out([each.path for each in mappings.writable_files()])  # `MappedFiles` watches those.
+        terms = self._terms = self._terms._replace(imports=tuple(map(os.path.realpath, sys.path)))
+        self._missing = {name for name in self._missing if not os.path.lexists(terms.path_of(name))}
+        if self._missing:
+            lost_files.watch_failed_tests(self._on_failed_test)
+        flags: dict[str, int] = {}
+        for each in open_files():
+            is_both = flags.get(each.path, each.flags) & os.O_ACCMODE != each.flags & os.O_ACCMODE
+            flags[each.path] = os.O_RDWR if is_both else each.flags
+        self._ask("begin", terms, self._missing, self._log_sizes, flags)
+        self.check()
+
+    def _leave_out(self, paths: list[str]) -> None:
+        self._unchecked += paths
+        self._outside = re.compile(unwatched_files.pattern_for(self._unchecked))
+        self._terms = self._terms._replace(outside=self._outside.pattern)
+
+    def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in _EVENTS or isinstance(given := arguments[_EVENTS[event]], int):
+            return
+        path, caller = os.fsdecode("." if given is None else given), sys._getframe().f_back
+        if event == "sqlite3.connect":  # Native code opens it and its journals.
+            path = unquote(urlsplit(path).path) if path.startswith("file:") else path
+            if os.path.abspath(path) not in self._unchecked and unwatched_files.is_for_a_tool(caller, True):
+                self._leave_out([os.path.abspath(path)])
+                if self._is_on:
+                    self._ask("leave_out", self._terms.outside)
+        elif not self._is_on:
+            if event == "open":
+                self.set_up_reads.on_open(path, arguments[2], caller)
+        elif not path.startswith(PYTHONS_FOLDERS) and len(name := os.fsencode(path)) < HEAD_BYTES:
+            is_change = event not in _LOOKS or (event == "open" and bool(arguments[2] & os.O_ACCMODE))
+            if unwatched_files.is_for_a_tool(caller, is_change):
+                with contextlib.suppress(OSError):  # A forked child has closed it.
+                    self._orders.send(b"%d %b" % (threading.get_native_id(), name))
+
+    def _on_failed_test(self, path: str) -> None:
+        name = self._terms.name_of(os.path.realpath(path))
+        if name in self._missing and self._ask("is_missing", name):
+            self._link.halt_for(
+                GangFailedError(
+                    f"the training loop tests for {name}, which was there at the checkpoint, but lost steps "
+                    "have removed it or this machine lacks it. Keep it in gang.folder, or remove it without "
+                    "a test. To go on, put a file there and resume. The checkpoint is kept"
+                )
+            )
+
+    def _ask(self, method: str, *arguments: object) -> Any:
+        assert self._mailbox
+        with self._lock:
+            self._mailbox.put((method, arguments))
+            self._orders.send(b"?")
+            self._orders.recv(1)
+            return self._mailbox.take()
+
+
+def _of_format_6(state: Mapping[str, Any]) -> dict[str, Saved]:
+    """It had a log's contents, or else its size, or None if that was unknown."""
+    logs = {
+        name: len(each) if isinstance(each, bytes) else each for name, each in state.get("logs", {}).items()
+    }
+    saved: dict[str, Saved] = {name: (0, digest) for name, digest in state.get("files", {}).items()}
+    return saved | {name: (sys.maxsize if size is None else size, None) for name, size in logs.items()}
