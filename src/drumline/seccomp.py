@@ -41,7 +41,6 @@ _NUMBERS = {
     "symlink": (88, None),
     "symlinkat": (266, 36),
     "io_uring_setup": (425, 425),
-    "socket": (41, 198),
     "connect": (42, 203),
     "sendto": (44, 206),
     "sendmsg": (46, 211),
@@ -112,10 +111,11 @@ class Question(NamedTuple):
             return os.pread(memory.fileno(), size, address)
 
 
-def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int:
+def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None], link: int = -1) -> int:
     """Filter this process and its children for good, and return the descriptor that the supervisor needs.
 
     A call with a pair is asked about only if the argument at that position has one of those bits.
+    A `sendmsg` on `link` passes, since that is how the supervisor gets the descriptor.
     Raises `OSError` if the kernel gives no filter, as when the process has one with a supervisor already.
     """
     numbers = _machine()[2]
@@ -126,6 +126,8 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None]) -> int
         if condition := calls[call]:
             load = _LOAD, 0, 0, _ARGUMENTS_AT + 8 * condition[0]
             verdict = [load, (_JUMP_IF_ANY, 0, 1, condition[1]), ask, allow]
+        if call == "sendmsg" and link >= 0:
+            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT), (_JUMP_IF_EQUAL, 0, 1, link), allow, *verdict]
         code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[call]), *verdict]
     # The supervisor reads paths from this process's memory.
     _libc.prctl(_PR_SET_PTRACER, *map(ctypes.c_ulong, (supervisor, 0, 0, 0)))

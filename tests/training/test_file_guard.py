@@ -11,6 +11,7 @@ import pytest
 
 from drumline import libc_shim
 from drumline.rpc.idle import is_readable
+from drumline.training.guard_orders import LET_APPEND, LIFT
 from tests.support.seccomp import skip_without_file_guard
 
 PROGRAM = """
@@ -130,13 +131,42 @@ def test_so_is_one_that_another_call_sends(tmp_path, send):
         assert overseer.recv(4096).decode() == f"contact process {os.getpid()} with signal {signal.SIGCONT:d}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot see whether it has an address")
-def test_a_datagram_from_sendmsg_is_held(tmp_path):
+SENDS = """
+def send_two(address):
+    name = bytes(ctypes.c_ushort(socket.AF_INET)) + address[1].to_bytes(2) + socket.inet_aton(address[0])
+    heads = (ctypes.c_uint64 * 16)()
+    heads[8:10] = ctypes.addressof(name := ctypes.create_string_buffer(name, 16)), 16
+    ctypes.CDLL(None).sendmmsg(datagrams.fileno(), heads, 2, 0)
+
+datagrams, (one, other) = socket.socket(type=socket.SOCK_DGRAM), socket.socketpair()
+one.sendmsg([b"on a socket that is connected"])
+"""
+
+
+@pytest.mark.parametrize(
+    "send",
+    [
+        "datagrams.sendmsg([b'step 3'], [], 0, {})",
+        "socket.socket().sendmsg([b'step 3'], [], socket.MSG_FASTOPEN, {})",
+        "send_two({})",
+    ],
+)
+def test_a_sendmsg_to_an_address_is_held(tmp_path, send):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
-        code = f"socket.socket(type=socket.SOCK_DGRAM).sendmsg([b'step 3'], [], 0, {server.getsockname()})"
-        with guarded(tmp_path, PROGRAM, code) as (overseer, _):
-            assert overseer.recv(4096)
+        with guarded(tmp_path, PROGRAM, SENDS + send.format(server.getsockname())) as (overseer, _):
+            assert overseer.recv(4096) == b"contact port %d of 127.0.0.1" % server.getsockname()[1]
+            assert not is_readable(server)
+
+
+def test_an_append_needs_an_order_of_its_own(tmp_path):
+    (log := tmp_path / "log").write_text("kept")
+    with guarded(tmp_path, PROGRAM, "guard.await_lift(); open('log', 'a').write('!')") as (overseer, process):
+        overseer.send(LIFT)
+        assert overseer.recv(4096).startswith(b"append to") and log.read_text() == "kept"
+        overseer.send(LET_APPEND)
+        assert process.wait() == 0
+    assert log.read_text() == "kept!"
 
 
 def test_a_held_call_goes_on_once_the_guard_is_lifted(tmp_path):

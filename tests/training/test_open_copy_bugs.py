@@ -49,3 +49,30 @@ def test_a_log_has_each_line_once_with_replicas(make_cluster):
     run.kill()
     lines = (c.work / "log").read_text().split()
     assert len(lines) == len(set(lines))
+
+
+def test_and_when_a_replica_takes_over_from_a_twin_that_has_just_appended(make_cluster):
+    skip_without_file_guard()
+    c = make_cluster(nodes=4, slots=1)
+    run = c.start("""
+        import os, time, drumline as dl
+        def fit(gang):
+            for epoch in gang.epochs(1):
+                for batch in epoch.batches(1):
+                    time.sleep(0.01)
+                    if os.path.lexists("at") and not gang.rank and gang.step == int(os.readlink("at")):
+                        with open("log", "a") as log:
+                            print(gang.step, file=log)
+                        if os.path.exists(f"kill-{os.getpid()}"):
+                            os._exit(1)
+                    if os.path.lexists("at") and gang.step > int(os.readlink("at")) + 50:
+                        return
+        dl.train(fit, dl.range(100_000), workers=2, replicas=2)
+    """)
+    (c.work / "log").touch()
+    wait_for(lambda: events(c).count("replica ready") > 1, "replicas")
+    [gang] = c.status()["gangs"]
+    (c.work / f"kill-{gang['members'][0]['pid']}").touch()
+    (c.work / "at").symlink_to(step := str(gang["step"] + 500))
+    assert "restarts from step" in run.wait().stderr
+    assert (c.work / "log").read_text().split() == [step]

@@ -34,9 +34,7 @@ def fit(gang):
             noise = np.random.random() + os.getpid() * os.path.exists(released + "-spoilt")
             if os.path.exists(f"{released}-spoilt-{os.getpgrp()}"):
                 noise += 1
-                with open(released + "-wrong", "a") as wrong:
-                    print(gang.step, file=wrong)
-                del wrong
+                open(f"{released}-wrong-{gang.step}", "w").close()
             weights[:] = 0.99 * weights + sums + gang.all_reduce(np.full(3, noise))
             large[0][gang.step % 5000], large[1][gang.step % 5000] = weights[0], time.perf_counter() - began
             if gang.step % 100 == 0:
@@ -176,7 +174,7 @@ def test_a_faulty_copy_whose_twin_is_lost_stops_the_run_before_its_numbers_are_s
     run.cluster.pause(run.leader())
     (run.cluster.work / f"released-spoilt-{run.cluster.pid(run.replica())}").touch()
     assert "GangFailedError: the two replicas of ranks 0 to 1" in run.job.wait(check=False).stderr
-    first_wrong = int((run.cluster.work / "released-wrong").read_text().split()[0])
+    first_wrong = min(int(each.name.rpartition("-")[2]) for each in run.cluster.work.glob("released-wrong-*"))
     assert run.events("copy took over")
     assert all(int(text.split()[1][:-1]) <= first_wrong for text in run.events("checkpoint saved"))
 

@@ -91,24 +91,15 @@ def events(cluster, kind):
     return [each["text"] for each in cluster.json("events") if each["kind"] == kind]
 
 
-def second_tries(cluster):
-    return [text for text in events(cluster, "copy started") if "differ every time" in text]
-
-
 @pytest.mark.parametrize("kind", NEEDS)
 def test_replicas_last_through_epochs_and_take_over(make_cluster, kind):
     pytest.importorskip(NEEDS[kind])
     cluster, job = start(make_cluster, kind)
-    ranks = 1 if kind == "best" else 2
     try:
         # Its libraries load in the program, the members and the replicas in turn, so each has its own wait.
         cluster.wait_for_status(lambda status: status["gangs"], "the run")
         cluster.wait_for_status(lambda status: status["gangs"][0]["step"], "the first step")
-        # So has a replica's second try, which shows that a library's own counters differ in every process.
-        wait_for(
-            lambda: len(events(cluster, "replica ready") + second_tries(cluster)) >= ranks, "first tries"
-        )
-        wait_for(lambda: len(events(cluster, "replica ready")) >= ranks, "replicas")
+        wait_for(lambda: len(events(cluster, "replica ready")) >= (1 if kind == "best" else 2), "replicas")
         step = cluster.status()["gangs"][0]["step"]
         cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > step + 110)
         cluster.kill(cluster.status()["gangs"][0]["members"][0]["node"])

@@ -11,7 +11,7 @@ from drumline.training.messages import FromMember, Sender
 
 HAND_OVER_FLAG = 8  # It reaches one replica's members, all with the same result.
 # Have the members hand over their state; keep no results for a second try; let the members write files.
-Command = Literal["hand over", "accept", "lift"]
+Command = Literal["hand over", "accept", "lift", "let append"]
 FILE_LEASE_S = 5.0
 
 

@@ -43,16 +43,16 @@ def start(posts: Sequence[Post]) -> None:
     lifeline, their_end = os.pipe()
     with theirs, open(their_end, "wb") as unused_output:
         process = subprocess.Popen(seccomp.command(__name__), stdin=theirs.fileno(), stdout=unused_output)
-    with ours:
-        # It stays open. Otherwise calls would fail once the supervisor ends, and the worker might see that.
-        listener = seccomp.install(process.pid, calls)
-        linux.kill_when_closed(lifeline, os.getpid())
-        socket.send_fds(ours, [b"."], [listener])
-        for post in posts:
-            socket.send_fds(ours, [post.module.encode()], post.descriptors)
-            for each in post.descriptors:
-                os.close(each)
-        ours.send(b".")
+    # It stays open. Otherwise calls would fail once the supervisor ends, and the worker might see that.
+    listener = seccomp.install(process.pid, calls, ours.fileno())
+    linux.kill_when_closed(lifeline, os.getpid())
+    socket.send_fds(ours, [b"."], [listener])
+    for post in posts:
+        socket.send_fds(ours, [post.module.encode()], post.descriptors)
+        for each in post.descriptors:
+            os.close(each)
+    ours.send(b".")
+    ours.detach()  # No other socket may get the number that the filter lets pass.
 
 
 def main() -> None:

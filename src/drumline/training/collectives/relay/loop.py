@@ -70,10 +70,10 @@ class Relay:
         if is_newly_linked or now >= self._report_at:
             self._report()
 
-    def lift_guards(self) -> None:
+    def tell_guards(self, order: bytes) -> None:
         for sock in self._members:
             with contextlib.suppress(OSError):
-                sock.send(b".")
+                sock.send(order)
 
     def close(self) -> None:
         for sock in self._members:

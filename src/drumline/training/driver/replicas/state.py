@@ -18,6 +18,7 @@ from drumline.training.driver.replicas import choosing
 from drumline.training.driver.replicas import messages as m
 from drumline.training.driver.replicas.choosing import Backoff, Suspicion, Times
 from drumline.training.driver.replicas.teams import Replica, Stage, Team
+from drumline.training.guard_orders import APPENDING
 from drumline.training.messages import MemberCutOff, Sender
 from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecided, some_of
 
@@ -45,7 +46,7 @@ class ReplicasState:
         """`teams` has each one's ranks and node. With an `obstacle`, it only says why the gang stays."""
         wait_s = choosing.FIRST_REPLICA_WAIT_S if keeps_replicas else choosing.FIRST_WAIT_S
         self.teams = [
-            Team(ranks, Replica(id, node, Stage.COUNTING), Backoff(wait_s))
+            Team(ranks, Replica(id, node, Stage.COUNTING, holds_appends=False), Backoff(wait_s))
             for id, (ranks, node) in enumerate(teams)
         ]
         self.layout: Layout | None = None
@@ -292,8 +293,12 @@ class ReplicasState:
                 self._on_progress(team, replica, report)
             case reports.ReplicaHeld(harm, delivered):
                 replica.harm, replica.held_at = harm, delivered
+                replica.would_append |= replica.holds_appends and harm.startswith(APPENDING)
                 is_relieved = twin is team.second and twin and twin.stage is Stage.RETIRING
-                if is_relieved and harm.startswith(("append", "contact")):  # Its twin does that too.
+                if replica.would_append and replica.alone_since is not None:
+                    reason = f"the replica of {team} would {harm}, as its lost twin may have"
+                    self._out.append(m.Escalate(NoBetterCause(reason)))
+                elif is_relieved and harm.startswith(("append", "contact")):  # Its twin does that too.
                     self._drop(team, replica, f"its code would {harm}")
                 elif is_relieved and twin:
                     self._drop(team, twin, "it has been replaced")
@@ -361,9 +366,23 @@ class ReplicasState:
                 if found := self._find(id):
                     timed = Times(0, 0, arrivals.count, arrivals.turn_s, arrivals.held_s)
                     found[1].times = found[1].times.plus(timed)
+        if replica.holds_appends and replica.alone_since is not None:
+            self._review_appends(replica, replica.alone_since)
         for each in self.teams if is_news else [team]:
             if each.second:
                 self._advance(each, each.second)
+
+    def _review_appends(self, heir: Replica, alone_since: int) -> None:
+        """Once all relays have shut its twin out, that can have been given at most the next result.
+
+        A leading twin that had no other team to wait for can have gone on for any number of calls.
+        """
+        if heir.twins_last_call is None and (len(self.teams) > 1 or heir.had_follower):
+            if all(team.leader.progress.version >= alone_since for team in self.teams):
+                heir.twins_last_call = self._received + 1
+        elif heir.twins_last_call is not None and heir.progress.delivered > heir.twins_last_call:
+            heir.holds_appends = False
+            self._out.append(m.Order(heir.id, "let append"))
 
     def _advance(self, team: Team, replica: Replica) -> None:
         """Take the steps that wait for a report."""
@@ -533,12 +552,13 @@ class ReplicasState:
     def _drop(self, team: Team, replica: Replica, reason: str, is_shunned: bool = False) -> bool:
         """Returns False, and changes nothing, if the team cannot do without this replica."""
         was_pair = team.second is not None and team.second.stage is Stage.COUNTING
+        has_led = replica is team.leader or replica.stage is Stage.RETIRING
         if replica is team.leader:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
             if heir.lacked_rows_at_s and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
                 return False
-            if heir.is_stranded(STRANDED_S):
+            if heir.is_stranded(STRANDED_S) or heir.would_append:
                 return False
             team.leader, team.asked_for = heir, None
             self._out.append(m.Lead(heir.id))
@@ -567,6 +587,8 @@ class ReplicasState:
         del self._team_of[replica.id]
         self._arrange()  # First, so that no relay takes the replica's end for a loss.
         self._out.append(m.Drop(replica.id, team.leader.id, reason))
+        if has_led and self.layout and (heir := team.leader).holds_appends:
+            heir.alone_since, heir.had_follower = self.layout.version, replica.stage is Stage.RETIRING
         return True
 
     def _stay(self, team: Team, reason: str, was_counted: bool = False) -> None:

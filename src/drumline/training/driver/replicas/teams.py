@@ -52,6 +52,12 @@ class Replica:
     first_try: Digests | None = None
     harm: str | None = None  # It is held in a call that would do this.
     held_at: int = 0  # How many results it had got by then.
+    holds_appends: bool = True  # Until it leads, and is past all that its twin can have appended.
+    would_append: bool = False
+    # Once its twin has gone: the first layout without that, and then the last call that it can have made.
+    alone_since: int | None = None
+    twins_last_call: int | None = None
+    had_follower: bool = False  # That twin had been replaced, so it waited for this replica in each call.
     left_at: int | None = None  # The step at which its loop ended.
 
     @property

@@ -13,6 +13,7 @@ from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.collectives.relay.spill import Spill
+from drumline.training.guard_orders import LET_APPEND, LIFT
 from drumline.training.member.replicas.lease import FileLease
 from drumline.training.relay_messages import (
     FILE_LEASE_S,
@@ -51,7 +52,9 @@ class RelayActor:
             elif order.command == "accept":
                 relay.team.replayable = None
             elif order.command == "lift":
-                relay.lift_guards()
+                relay.tell_guards(LIFT)
+            elif order.command == "let append":
+                relay.tell_guards(LET_APPEND)
 
         try:
             channel = Channel.open(launch.driver, self._worker.key)
