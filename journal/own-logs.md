@@ -1,5 +1,7 @@
 # Files that lost steps wrote
 
+[A rule](loop-files.md) has since replaced all of this but the removal of repeated lines.
+
 ## The problem
 
 A loop appends a line to a log in each step or epoch, and code below it reads the log, to plot it or to choose the best epoch. After a restart, the log has the lines of the lost steps too.

@@ -6,6 +6,8 @@
 
 **Cause.** A replica's append is held until it leads. Nothing tells whether its twin had made that call.
 
-**Tried, and not kept.** We restarted the gang, which compares the repeated lines with the file's, whenever the replica was held at an append as its twin was lost. On a cluster of three nodes that gave one line if the replica was level with its twin. If it lagged, and had yet to come to the append, it took over and the file had two. It also spends a restart, which replicas promise to save, so a run with `max_restarts=0` would fail where it now finishes. A whole fix needs the replica to know how far its twin's files had come, and was not built.
+**Tried first.** We restarted the gang if the replica was held at an append as its twin was lost. A replica that lagged had yet to come to the append, so it took over and the file had two lines.
 
-**Test.** `test_it_does_not_repeat_its_lost_twins_append`, which is expected to fail.
+**Fix.** An heir's appends stay held until it is past the last call that its twin can have made, and one that is held before then restarts the gang. That call is known once every relay has shut the twin out. A twin with no other team to wait for has no such bound. Other held calls go on at once, since a restart would repeat them as well.
+
+**Test.** `test_held_replicas.py`, and `test_and_when_a_replica_takes_over_from_a_twin_that_has_just_appended`.

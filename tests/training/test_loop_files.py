@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import polars as pl
@@ -17,6 +18,8 @@ import pytest
 
 import drumline as dl
 from drumline import seccomp
+from drumline.training.driver.file_notes import FileNotes
+from drumline.training.member.files.judge import Judge
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -360,3 +363,20 @@ def test_there_is_no_io_uring_whose_opens_would_not_be_seen():
         return ctypes.CDLL(None).syscall(425, 1, ctypes.create_string_buffer(120))
 
     assert dl.train(fit, workers=1).values == [-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup lacks the notes on files")
+def test_a_marker_is_set_aside_in_a_run_from_the_backup(tmp_path, monkeypatch):
+    monkeypatch.setattr(FileNotes, "_store", AsyncMock())
+    with pytest.raises(dl.GangFailedError):
+        each_step(tmp_path, once_for(Path.touch), max_restarts=0)
+    (tmp_path / "mended").touch()
+    assert each_step(tmp_path, once_for(Path.touch), resume=True) == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Yama keeps the supervisor out of its memory")
+def test_a_child_whose_paths_cannot_be_read_does_not_go_unseen():
+    judge = Mock(
+        Judge, _is_on=True, _refusing=contextlib.nullcontext, _uses_of=Mock(side_effect=PermissionError)
+    )
+    assert Judge.answer(judge, seccomp.Question(0, 0, "openat", []))
