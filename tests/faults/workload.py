@@ -166,6 +166,7 @@ def about_to_train(train, session, args, rows, fit):
         replicas=args.replicas,
         name=args.name,
         checkpoint_every=args.checkpoint_every,
+        unchecked=[args.record],  # A restart must leave the evidence as it is.
     )
     Recorder(args.record, "driver").add(Called(job, os.getpid()))
     return call

@@ -133,6 +133,7 @@ def begin(options, run, train):
         resume=options.resume,
         changed=["generation", "stall_at"],
         checkpoint_every=options.every,
+        unchecked=[options.record],  # A restart must leave the evidence as it is.
     )
 
 

@@ -153,6 +153,7 @@ def train(name, workers, steps, replicas, resume=""):
             "max_restarts": 30,
         }
         options["checkpoint_every"] = int(os.environ["CHECKPOINT_EVERY"]) or None
+        options["unchecked"] = [in_record("")]  # A restart must leave the evidence as it is.
         return dl.later(dl.train, fit, rows, name=name, validation=dl.range(400), **options)
 
     @dl.step(repeatable=True)
