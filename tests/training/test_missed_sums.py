@@ -124,3 +124,18 @@ def test_a_new_replica_is_judged_by_the_same_calls_of_its_twin(pace, is_dropped)
             state.handle(m.Reported(id, RelayProgress(9, ahead, delivered, 0, count, own_s, {})))
         dropped += kinds(state.handle(m.Ticked(None, False, True, None)), m.Drop)
     assert bool(dropped) == is_dropped
+
+
+def test_a_replica_that_draws_level_while_the_gang_stands_still_is_not_behind():
+    """Its last results are old, as when another team has been handing over its state."""
+    state = with_replica()
+    state.teams[0].second.stage = Stage.CATCHING_UP
+    instructions = []
+    for delivered in 10, 30, 50, 70, 85, 98:
+        instructions += state.handle(m.Ticked(None, False, True, None))
+        for id in 0, 1:
+            instructions += state.handle(m.Reported(id, RelayProgress(9, 100, 100, 0, 0, 0, {})))
+        instructions += state.handle(m.Reported(2, RelayProgress(9, 100, delivered, 0, 20, 0, {})))
+    instructions += state.handle(m.Ticked(None, False, True, None))
+    notes = [each.text for each in kinds(instructions, m.Note)]
+    assert notes == ["has a replica of rank 0 on node n2"]

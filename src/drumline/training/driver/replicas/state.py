@@ -400,6 +400,7 @@ class ReplicasState:
             and self._is_known(replica.awaited)
         ):
             self._enter(replica, Stage.COUNTING if self._keeps_replicas else Stage.RACING)
+            replica.behind.clear()  # If the gang has stood still, the few results that it lacks are old.
             self._measure(team)
             if self._keeps_replicas:
                 self._out.append(m.Note("replica ready", f"has a replica of {team} on node {replica.node}"))
