@@ -6,13 +6,45 @@ from functools import partial
 import numpy as np
 import polars as pl
 import pytest
-from tests.data.test_old_sides import EQUAL, dated, shuffled, stamped, widened
 
 import drumline as dl
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
+
+
+def shuffled(frame):
+    return frame[np.random.default_rng().permutation(frame.height)]
+
+
+def stamped(frame):
+    return frame.with_columns(stamp=np.random.default_rng().integers(2**62))
+
+
+DAYS = (c("id") * 86_400 * 10**6).cast(pl.Datetime("us"))
+HOURS = pl.duration(hours="id", time_unit="us")
+EQUAL = {
+    "ns": (DAYS, DAYS.dt.cast_time_unit("ns")),
+    "ms": (DAYS, DAYS.dt.cast_time_unit("ms")),
+    "zone": (DAYS, DAYS.dt.cast_time_unit("ns").dt.convert_time_zone("Europe/Oslo")),
+    "duration": (-HOURS, (-HOURS).dt.cast_time_unit("ns")),
+    "float": (c("id") - 50, (c("id") - 50).cast(pl.Float32)),
+    "large float": (c("id").cast(pl.Int128) * 2**62, c("id") * 2.0**62),
+    "decimal": (c("id") * 10 - 50, (c("id") * 10 - 50).cast(pl.Decimal(10, 2))),
+    "nested": tuple(
+        pl.struct(days=pl.concat_list(pl.when(c("id") % 9 > 0).then(each)))
+        for each in (DAYS, DAYS.dt.cast_time_unit("ns"))
+    ),
+}
+
+
+def dated(frame, day):
+    return shuffled(frame).select(pl.lit(day).alias("first"), "id", last=pl.lit(day))
+
+
+def widened(frame):
+    return frame.with_columns(wide=c("id").repeat_by(1200))
 
 
 def halves(rows, by="id", name="held out"):
