@@ -14,10 +14,10 @@ RECORDS = [
     schema.ClusterRecord("c", groups=2),
     schema.JobRecord(
         "j2", "owner", "night.py", None, "failed",
-        first_id="j7", follows="writer", was_lost=True, may_lack_calls=True,
+        follows="writer", may_lack_calls=True,
     ),
     schema.RunRecord(
-        "r3", "-", 3, "nightly", 2, 1, {}, SAVED, parent="j2", parent_attempt=1, command="digest",
+        "r3", "-", 3, "nightly", 2, 1, {}, SAVED, parent="j2",
         restored=schema.Restored("folder", 11.0, key=KEY),
     ),
     schema.BackupRecord("place", "", 5, runs_when_left=3),

@@ -132,7 +132,7 @@ def test_a_run_is_named_together_with_what_began_it():
 
 def test_edited_files_need_redo_of_the_program():
     log = Log().program().finish("load").step("mail")
-    assert refuses(log.move(try_=1, files=EDITED), "add --redo program")
+    assert refuses(log.move(try_=1, files=EDITED | {"new.py": "1"}), "edited: new.py, night.py.")
     assert refuses(log.move("mail", files=EDITED), "add --redo program")
     assert refuses(log.move("program", files=EDITED), "add --redo mail")
     assert log.move("program", "mail", files=EDITED) == RunProgram(("load",))

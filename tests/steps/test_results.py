@@ -170,6 +170,7 @@ def test_a_step_that_does_not_return_soundly_fails_the_job(night, run, body, cod
         ("dl.step(tally)\ndl.step(lambda tallly: 0)", "'tallly', which names no earlier step"),
         ("for day in 1, 2:\n    dl.step(lambda: tally(day), name=str(day))", "the parameter day=day"),
         ("dl.step(tally)\nplus(1).write_parquet('table', overwrite=True)", "Move the call into a step"),
+        ("dl.step(tally)\ndl.get(dl.remote(lambda: dl.range(1).write_parquet('o')).remote())", "has itself"),
         ("dl.range(1).write_parquet('out')\ndl.step(tally)", "has itself written or trained"),
     ],
 )

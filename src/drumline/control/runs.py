@@ -152,8 +152,6 @@ class Runs:
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         record.parent = request.parent
         record.is_group = request.is_group
-        if parent := self._jobs.all.get(request.parent or ""):
-            record.parent_attempt, record.command = parent.record.attempt, request.command
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)

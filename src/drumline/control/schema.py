@@ -91,9 +91,7 @@ class JobRecord(Record):
     nonce: str = ""  # Random, and the same in all attempts. Only jobs submitted after release 0.4.0 have one.
     release: int = 0  # That began it, as 6 for 0.6.0. Earlier ones noted none.
     retried_at: float | None = None
-    first_id: str = ""  # If it began on another cluster.
     follows: str = ""  # Who wrote the log in the backup that it was adopted from.
-    was_lost: bool = False  # With its cluster, at some time before `ended_at`.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
     last_heard_at: float | None = None  # If its program ended while no controller led.
     is_abandoned: bool = False  # Its series has gone on without it.
@@ -189,8 +187,6 @@ class RunRecord(Record):
     slots_asked: int = 0  # For each member, before its memory is counted. 0.6.0 noted none.
     is_group: bool = False  # As in `OpenRun`.
     stands: bool = False  # `saved` is unconfirmed, but someone may have it, so it is never withdrawn.
-    parent_attempt: int = 0
-    command: str = ""  # As in `OpenRun`.
 
     @property
     def may_be_withdrawn(self) -> bool:

@@ -323,7 +323,6 @@ class OpenRun(Request[Run], id=115):
     parent: str | None = None  # The submitted job whose child process asks.
     memory: int = 0  # For each worker.
     is_group: bool = False  # From `reserve`. It holds actors, and ends with the program's attempt.
-    command: str = ""  # With `parent`, a keyed digest of the child's script and arguments.
 
 
 class Placement(Struct, frozen=True):
@@ -469,7 +468,6 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     prefers_finished: bool = False  # Also to a newer run that is still going.
     is_id: bool = False  # Then it is never taken for a name.
     parent: str | None = None  # With `is_id`: a newer run of its name from this job's child takes its place.
-    child_of: str | None = None  # The submitted job whose child process asks.
 
 
 # From the command line.

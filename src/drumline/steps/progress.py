@@ -114,10 +114,9 @@ class Progress:
             return Refuse(_OLD_RELEASE) if now.follows_old_release else RunProgram()
         is_cut_off = not self.plan or self.plan.index < self.program.index
         if not self.plan or (is_cut_off and self.program.fields["try_"] == now.id):
-            is_edited = self.program.fields["files"] != now.files
-            return Refuse(_EDITED) if is_edited else CutOff(PROGRAM, self.program.index)
-        if self.plan.fields["files"] != now.files:
-            return Refuse(_EDITED)
+            return _refusal_of_edits(self.program, now) or CutOff(PROGRAM, self.program.index)
+        if refusal := _refusal_of_edits(self.plan, now):
+            return refusal
         for name in self.names:
             if not (step := self.steps.get(name)):
                 return RunStep(name)
@@ -144,11 +143,9 @@ class Progress:
         if unnamed := [name for name in again if name not in now.redo and not self._runs_by_itself(name)]:
             return Refuse(f"later steps would run again too. To allow that, add {redo_flags(unnamed)}")
         if PROGRAM not in now.redo:
-            if self.plan and self.plan.fields["files"] != now.files:
-                return Refuse(_EDITED)
             if not self.plan:
                 return Refuse("a run begins anew only with its program, so add --redo program")
-            return Reopen(tuple(again))
+            return _refusal_of_edits(self.plan, now) or Reopen(tuple(again))
         if kept and self._runs_by_itself(kept[-1]):
             kept.pop()
         elif kept and not (self.steps[kept[-1]].result or self.steps[kept[-1]].call):
@@ -162,11 +159,19 @@ class Progress:
         return self.is_repeatable(name) and not (step.result or step.call)
 
 
+def _refusal_of_edits(stored: Entry, now: Try) -> Refuse | None:
+    if not (edited := sorted({name for name, _ in stored.fields["files"].items() ^ now.files.items()})):
+        return None
+    return Refuse(
+        f"the program's files or libraries have been edited: {', '.join(edited)}. To run it from its top, "
+        "add --redo program"
+    )
+
+
 def redo_flags(names: Iterable[str]) -> str:
     return " ".join(f"--redo {shlex.quote(name)}" for name in names)
 
 
-_EDITED = "the program's files or libraries have been edited. To run it from its top, add --redo program"
 _OLD_RELEASE = (
     "release 0.7.0 or earlier began this job, and may have done any part of it. Take out what is done, pass "
     "resume=True to a run that has a checkpoint, and submit its key with --redo program"

@@ -32,15 +32,14 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
         if run.job == logged.id:
             state.runs.give_to_job(record, id, run.index)
         else:
-            record.parent, record.parent_attempt, record.command = id, run.parent_attempt, run.command
+            record.parent = id
         if record.state == run.state == "failed":
             record.error, record.cause, record.cancelled = run.error, run.cause, run.cancelled
         state.outbox.save(record)
     job = replace(logged, id=id, program=replace(program, variables={}), incarnation=None)
-    job.first_id, job.follows = logged.first_id or logged.id, found.writer
+    job.follows = found.writer
     if job.state == "running":  # It may have gone on until now.
         job.state, job.error, job.ended_at = "failed", "its cluster was lost", state.events.wall_clock()
-        job.was_lost = True
     state.jobs.adopt(job)  # Last, since a crash may keep only the first writes.
 
 
