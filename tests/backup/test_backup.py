@@ -66,7 +66,7 @@ def test_a_new_cluster_loads_starts_from_and_resumes_runs_with_their_bits(make_c
     wait_for(lambda: list(backup.glob("completed/r3.*.generation0.*")), "a copy of the running run")
     lose(old)
 
-    new = make_cluster(up=False).with_token_of(old)
+    new = make_cluster(up=False).unlock(backup)
     assert "holds 3 runs" in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}").stdout
     assert new.cli("checkpoints", "list").stdout.count("the backup") == 3
     assert new.run(LOAD, "monday").stdout == "r1 finished\n"
@@ -119,7 +119,7 @@ def test_a_backup_in_s3_waits_out_an_outage_holds_no_keys_and_notices_damage(mak
     intact = s3_store.objects[pack]
     s3_store.objects[pack] = bytes([intact[0] ^ 1]) + intact[1:]
     new = start()
-    assert re.search(r"DataLostError.* is damaged: part", new.run(LOAD, "monday", check=False).stderr)
+    assert re.search(r"DataLostError.* is damaged: pack-1", new.run(LOAD, "monday", check=False).stderr)
     s3_store.objects[pack] = intact
     wait_for(lambda: new.run(LOAD, "monday", check=False).stdout == "r1 finished\n", "the mended copy")
 
@@ -163,7 +163,7 @@ def test_a_lost_description_is_refused_by_name_until_its_run_is_given_up(make_cl
     (description,) = backup.glob("runs/r2.*/run-*")
     description.unlink()
 
-    new = make_cluster(up=False)
+    new = make_cluster(up=False).unlock(backup)
     named = f"{description.parent} is damaged"
     assert named in new.cli("up", "--nodes=3", "--slots=2", f"--backup={backup}", check=False).stderr
     assert named in new.run(LOAD, "monday", check=False).stderr
@@ -195,7 +195,7 @@ def test_a_new_cluster_does_not_take_a_bare_mount_point_for_an_empty_backup(make
     old.down()
     assert "already holds a backup" in old.cli("backup", "init", volume, check=False).stderr
     (point := tmp_path / "point").mkdir()
-    new = make_cluster(up=False)
+    new = make_cluster(up=False).unlock(volume)
     refused = new.cli("up", "--nodes=3", "--slots=2", f"--backup={point}", check=False)
     assert refused.returncode and "holds no backup" in refused.stderr
     assert "holds no backup" in train(new, "monday").wait(check=False).stderr
@@ -320,9 +320,13 @@ def test_an_unfinished_key_on_a_new_cluster_does_not_mix_old_stages_with_new(mak
     (script := tmp_path / "stages.py").write_text(textwrap.dedent(STAGES))
     first = make_cluster(nodes=2, backup=tmp_path / "backup")
     assert "counts 3 3 3" in submit(first)
-    stranger = make_cluster(nodes=2, backup=tmp_path / "backup")
-    assert "counts" not in (said := submit(stranger)) and "on an earlier cluster" in said
-    heir = make_cluster(up=False).with_token_of(first).up(nodes=2, backup=tmp_path / "backup")
+    stranger = make_cluster(up=False)
+    refused = stranger.cli("up", "--nodes=2", f"--backup={tmp_path / 'backup'}", check=False).stderr
+    assert "backup unlock" in refused
+    assert (
+        "backup unlock" in stranger.cli("submit", "--key=night", script, "--", tmp_path, check=False).stderr
+    )
+    heir = make_cluster(nodes=2, backup=tmp_path / "backup")
     assert "counts 3 3 3" in submit(heir)
     assert "counts 3 3 3" in submit(heir.up(), "another")
 

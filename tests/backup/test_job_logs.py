@@ -221,7 +221,7 @@ def test_a_job_goes_on_from_s3_under_another_number_and_token(make_cluster, s3_s
         each.up(nodes=2, slots=1, backup="s3://bucket/models")
         if each is new:
             each.cli("submit", each.write("pass"))
-        done = each.cli("submit", "--key=night", f"--env=DRUMLINE_OLD_TOKEN={old.token}", night, check=False)
+        done = each.cli("submit", "--key=night", night, check=False)
         assert done.returncode == 1 and "planned" in done.output, done.output
         results += [line for line in done.stdout.splitlines() if line.startswith("has ")]
         each.kill("c0", "n0", "n1")

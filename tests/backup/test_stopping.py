@@ -77,7 +77,7 @@ def confirm(cluster, night, url, command):
 def end_under_slurm(cluster, night, url):
     (srun := cluster.write(SRUN, "bin/srun")).chmod(0o755)
     job = {"SLURM_JOB_ID": "1", "SLURM_JOB_NUM_NODES": "1", "PATH": f"{srun.parent}:{cluster.env['PATH']}"}
-    cluster.cli("backup", "init", url), (cluster.work / "hold").touch()
+    cluster.begin_backup(url), (cluster.work / "hold").touch()
     options = f"--backup={url}", "--host=127.0.0.1", f"--scratch={srun.parent}", "--memory=32MB"
     slurm = cluster.start_cli("slurm", *options, "--key=night", night, env=job).wait_for_output("trained")
     harm(place_at(url))

@@ -24,6 +24,7 @@ PROGRAM = HERE / "program.py"
 CONTROLLERS = {"sqlite": 1, "etcd": 3}
 NODES = ["n0", "n1", "n2"]
 SIZE = {"nodes": len(NODES), "slots": 2, "memory": "128MB"}
+TOKEN = b"made-up-for-the-kept-job"
 PREFIX, HEAD = "drumline/", "drumline/head"
 
 
@@ -70,9 +71,7 @@ def keep(store):
 
 def up_with_kept_token(cluster, **options):
     """From 0.6.0 on, secrets are sealed with it."""
-    cluster.dir.mkdir(mode=0o700, exist_ok=True)
-    (cluster.dir / "token").touch(0o600), (cluster.dir / "token").write_text("made-up-for-the-kept-job")
-    return cluster.up(**SIZE, **options)
+    return cluster.with_token(TOKEN).up(**SIZE, **options)
 
 
 def keep_job():

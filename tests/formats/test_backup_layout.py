@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from drumline.backup.layout import VERSION, Backup
 from drumline.backup.places import Folder
+from drumline.backup.upgrade import upgrade
 from drumline.errors import DataLostError, Error
 from tests.backup import test_decisions
 from tests.backup.test_job_logs import begin, notes
@@ -37,15 +38,29 @@ PROGRAM = """
 """
 
 
+TOKEN = b"made-up-token-of-a-backup"
+
+
+def opened(folder):
+    (backup := Backup(Folder(str(folder)), [TOKEN])).seal.find_key()
+    return backup
+
+
 @pytest.fixture
-def folder(tmp_path):
+def folder(plain):
+    upgrade(Folder(str(plain)), [TOKEN], print)
+    return plain
+
+
+@pytest.fixture
+def plain(tmp_path):
     with tarfile.open(Path(__file__).with_name("backup-1.tar.gz")) as archive:
         archive.extractall(tmp_path, filter="data")
     return tmp_path / "backup"
 
 
 def test_a_stored_backup_gives_its_models_whole(folder, make_cluster):
-    cluster = make_cluster(backup=folder)
+    cluster = make_cluster(up=False).with_token(TOKEN).up(nodes=2, slots=2, backup=folder)
     total = cluster.run(PROGRAM, "new").stdout.split()[0]
     load = "import drumline as dl; "
     load += "print(dl.load_checkpoint('whole').state['total'][0], dl.load_checkpoint('r2').step)"
@@ -54,7 +69,7 @@ def test_a_stored_backup_gives_its_models_whole(folder, make_cluster):
 
 
 def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
-    backup = Backup(Folder(str(folder)))
+    backup = opened(folder)
     assert [copy.is_whole for copy in backup.listing().copies] == [True, True]
     next(folder.glob("runs/r1.*/run-*")).unlink()
     pack = next(folder.glob("runs/r2.*/pack-0"))
@@ -65,7 +80,7 @@ def test_a_copy_that_lacks_a_file_or_some_bytes_is_not_whole(folder):
 
 
 def test_a_copy_whose_description_is_cut_short_is_not_whole(folder):
-    backup = Backup(Folder(str(folder)))
+    backup = opened(folder)
     backup.listing()
     description = next(folder.glob("runs/r1.*/run-*"))
     description.write_bytes(description.read_bytes()[:-1])
@@ -73,7 +88,7 @@ def test_a_copy_whose_description_is_cut_short_is_not_whole(folder):
 
 
 def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
-    backup = Backup(Folder(str(folder)))
+    backup = opened(folder)
     shutil.rmtree(lost := next(folder.glob("runs/r1.*")))
     for last in next(folder.glob("completed/r2.*")), next(folder.glob("runs/r2.*/run-*")):
         last.unlink()
@@ -89,7 +104,7 @@ def test_a_lost_folder_is_noticed_and_an_unfinished_one_is_not_damage(folder):
 def test_a_copy_that_has_lost_its_description_and_receipt_is_told_from_an_unfinished_one(
     folder, was_completed
 ):
-    backup, name = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*")).name
+    backup, name = opened(folder), next(folder.glob("runs/r1.*")).name
     backup.begin(name)
     if was_completed:
         backup.describe(name, backup.description(name))
@@ -101,13 +116,13 @@ def test_a_copy_that_has_lost_its_description_and_receipt_is_told_from_an_unfini
 
 def test_other_files_in_a_runs_folder_outlast_it(folder):
     (notes := next(folder.glob("runs/r1.*")) / "notes.txt").write_text("Not Drumline's.")
-    (backup := Backup(Folder(str(folder)))).delete(notes.parent.name)
+    (backup := opened(folder)).delete(notes.parent.name)
     assert list(notes.parent.iterdir()) == [notes]
     assert [copy.run for copy in backup.listing().copies] == [2]
 
 
 def test_a_new_rank_is_a_file_of_the_copy_and_goes_with_it(folder):
-    backup, copy = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*"))
+    backup, copy = opened(folder), next(folder.glob("runs/r1.*"))
     backup.note_rank(copy.name, 1799347800.25001), (copy / "rank-1799347900.00001").touch()
     assert (copy / "rank-1799347800.25001").exists()
     found = sorted((each.run, each.ranked_at, each.is_whole) for each in backup.listing().copies)
@@ -117,30 +132,30 @@ def test_a_new_rank_is_a_file_of_the_copy_and_goes_with_it(folder):
 
 
 def test_a_rank_just_above_that_of_a_run_of_0_4_is_listed(folder):
-    (backup := Backup(Folder(str(folder)))).note_rank(next(folder.glob("runs/r1.*")).name, rank := 3 * 1e-5)
+    (backup := opened(folder)).note_rank(next(folder.glob("runs/r1.*")).name, rank := 3 * 1e-5)
     assert max(each.ranked_at for each in backup.listing().copies) == rank
 
 
 def test_a_changed_description_is_noticed(folder):
     path = next(folder.glob("runs/r1.*/run-*"))
-    path.write_bytes(path.read_bytes().replace(b"whole", b"whale"))
-    with pytest.raises(DataLostError, match="does not match its digest"):
-        Backup(Folder(str(folder))).description(path.parent.name)
+    path.write_bytes(path.read_bytes()[::-1])
+    with pytest.raises(DataLostError, match="does not match its seal"):
+        opened(folder).description(path.parent.name)
 
 
 def test_a_later_format_is_refused(folder):
     (folder / f"clusters/2-abc.v{VERSION + 1}").touch()
     with pytest.raises(Error, match=f"format {VERSION + 1}"):
-        Backup(Folder(str(folder))).listing()
+        opened(folder).listing()
 
 
 def test_a_backup_without_an_id_keeps_that_of_its_first_claim(folder):
-    id = Backup(Folder(str(folder))).listing().id
-    backup = Backup(Folder(str(folder.rename(folder.with_name("moved")))))
+    id = opened(folder).listing().id
+    backup = opened(folder.rename(folder.with_name("moved")))
     backup.claim(2, "abc")
     assert id and backup.listing().id == id and backup.listing().lacks_id_file
     with pytest.raises(Error, match="already holds a backup"):
-        backup.create()
+        backup.create(print)
     backup.write_id(id)
     shutil.rmtree(folder.with_name("moved") / "clusters")
     assert backup.listing().id == id and not backup.listing().lacks_id_file
@@ -169,10 +184,10 @@ def test_a_stored_job_log_is_adopted(tmp_path):
     assert (program.caller.attempt, notes(program)) == (1, [b"first", b"second"])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="copies of runs are not signed")
 def test_a_copy_that_was_described_without_the_token_is_refused(folder):
-    backup, name = Backup(Folder(str(folder))), next(folder.glob("runs/r1.*")).name
+    backup, name = opened(folder), next(folder.glob("runs/r1.*")).name
     stored = backup.description(name)
-    backup.describe(name, replace(stored, run=replace(stored.run, name="another")))
+    (other := Backup(Folder(str(folder)))).seal.key = b"another key"
+    other.describe(name, replace(stored, run=replace(stored.run, name="another")))
     with pytest.raises(Error):
         backup.description(name)

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tests.formats.kept import CONTROLLERS, HERE, NODES, PROGRAM, put_back, up_with_kept_token
+from tests.formats.kept import CONTROLLERS, HERE, NODES, PROGRAM, TOKEN, put_back, up_with_kept_token
 
 KINDS = "call-notes", "job-notes", "kept-note", "left-out-note", "stored-calls", "warm-runs", "write-notes"
 OLD_NOTES = [path for kind in (*KINDS, "workers-write") for path in sorted(HERE.glob(f"{kind}-*"))]
@@ -61,6 +61,7 @@ def test_a_night_of_0_7_0_opens_whole_and_ends_by_the_upgrade_steps(make_cluster
     shutil.unpack_archive(HERE / "night-0.7.0.tar.gz", old := cluster.work / "old", filter="data")
     for name in "backup", "tables":
         (old / "work" / name).rename(cluster.work / name)
+    cluster.with_token(TOKEN).begin_backup(cluster.work / "backup", "upgrade")
     if kept == "backup":
         up_with_kept_token(cluster, backup=cluster.work / "backup")
     else:

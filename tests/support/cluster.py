@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import signal
 import sys
@@ -15,6 +16,7 @@ from tests.support.processes import Program, clean_environment, hold_lifelines, 
 from tests.support.waiting import PATIENCE_S, wait_for
 
 NO_PID = 2**22 + 1  # Above the largest that Linux gives.
+RECOVERY_KEYS = {}  # By place, as the backups' owner would keep them.
 
 
 class Cluster:
@@ -41,16 +43,31 @@ class Cluster:
         return json.loads(self.cli(*arguments, "--json").stdout)
 
     def up(self, **options):
-        """Start it, or restart whatever is down. A `backup` is begun if there is none yet."""
-        if options.get("backup"):
-            self.cli("backup", "init", options["backup"], check=False)
+        """Start it, or restart whatever is down. A `backup` is begun, or else unlocked."""
+        if options.get("backup") and not self.begin_backup(options["backup"]):
+            self.unlock(options["backup"])
         self.cli("up", *(f"--{name}={value}" for name, value in options.items()))
         return self
 
+    def begin_backup(self, place, how="init"):
+        """Returns the recovery key, or None if it was refused."""
+        if found := re.search(r"recovery-\w+", self.cli("backup", how, place, check=False).stdout):
+            RECOVERY_KEYS[str(place).rstrip("/")] = found[0]
+        return found and found[0]
+
+    def unlock(self, place):
+        """With the key that was printed for that place, or else the last one."""
+        if key := RECOVERY_KEYS.get(str(place).rstrip("/")) or next(reversed(RECOVERY_KEYS.values()), None):
+            self.cli("backup", "unlock", place, env={"DRUMLINE_RECOVERY_KEY": key}, check=False)
+        return self
+
     def with_token_of(self, other):
-        """Before the first start, as the manual says for a rebuilt cluster."""
+        """Before the first start."""
+        return self.with_token(other.token.encode())
+
+    def with_token(self, token):
         self.dir.mkdir(mode=0o700, exist_ok=True)
-        shutil.copy(other.dir / "token", self.dir)
+        (self.dir / "token").write_bytes(token)
         return self
 
     def down(self):

@@ -3,6 +3,7 @@
 import importlib
 import os
 import pickle
+import shutil
 import sys
 
 import pytest
@@ -156,9 +157,13 @@ def test_a_loop_that_imports_a_library_resumes_under_another_token(make_cluster,
     assert new.run(IMPORTING, 2, "resume").stdout == new.run(IMPORTING, 2).stdout
 
 
-def test_a_rebuilt_cluster_resumes_only_with_the_old_token(make_cluster, tmp_path):
+def test_a_rebuilt_cluster_resumes_with_the_recovery_key_or_else_the_old_token(make_cluster, tmp_path):
     old = make_cluster(nodes=2, backup=tmp_path / "backup")
     old.run(PROGRAM, 1), old.down()
+    rebuilt = make_cluster(nodes=2, backup=shutil.copytree(tmp_path / "backup", tmp_path / "copy"))
+    assert rebuilt.token != old.token
+    assert rebuilt.run(PROGRAM, 2, "resume").stdout == rebuilt.run(PROGRAM, 2).stdout
+    shutil.rmtree(tmp_path / "backup/seal")  # The tokens go with it.
     new = make_cluster(nodes=2, backup=tmp_path / "backup")
     assert "ResumeError: the loop had changed $DB_PWD" in new.run(PROGRAM, 2, "resume", check=False).stderr
     given = f"--env=DRUMLINE_OLD_TOKEN={old.token}"

@@ -9,6 +9,9 @@ import zlib
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest, xxh3_128_hexdigest
 
+from drumline.backup.places import Folder
+from drumline.backup.seal import Seal
+
 PROGRAM = """
     import contextlib, os, pathlib, sys, time
     import numpy as np
@@ -77,6 +80,9 @@ def test_none_is_left_by_a_restart_a_refused_resume_or_a_retry(make_cluster, tmp
         with contextlib.suppress(OSError):
             if path.is_file() and path.stat().st_size < 2**25:
                 places[str(path)] = with_compressed_parts(path.read_bytes())
+    (seal := Seal(Folder(str(tmp_path / "backup")), [cluster.token.encode()])).find_key()
+    for path in (tmp_path / "backup").glob("runs/*/pack-?"):  # What the checkpoints themselves show.
+        places[str(path)] = with_compressed_parts(seal.read(str(path.relative_to(tmp_path / "backup"))))
     assert any("backup" in name and b"fit.held" in data for name, data in places.items())
     made_up = fetched, *first.values(), *second.values(), *third.values()
     traces = [trace for secret in made_up for trace in traces_of(secret)]

@@ -11,14 +11,15 @@ from typing import IO, TypeVar, TypeVarTuple
 
 import msgspec
 
+from drumline import encryption
 from drumline.backup.job_logs import LogFiles
 from drumline.backup.layout import PACK_BYTES, VERSION, Backup, DamagedCopyError, StoredRun, new_folder
-from drumline.backup.places import place_at
+from drumline.backup.places import Place, place_at
 from drumline.control.config import ControllerConfig
 from drumline.errors import DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupOrder, BackupProgress, RunHistory
-from drumline.protocol.job_log_messages import LogFailed
+from drumline.protocol.job_log_messages import LogFailed, LogOrder, LogOutcome, WriteLog
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.node_messages import ArtifactPart, ListParts, Offer, ReadOffered
 from drumline.protocol.types import Artifact, NodeInfo
@@ -46,6 +47,7 @@ class Agent:
 
     def __init__(self, config: ControllerConfig, key: bytes) -> None:
         self._config, self._key, self._place = config, key, ""
+        self._tokens = encryption.tokens()
         self._leader, self._pool = LeaderLink([config.address], key), ConnectionPool(key)
 
     async def run(self) -> None:
@@ -56,16 +58,22 @@ class Agent:
             leader = await self._leader.wait(timeout_s=None)
             with contextlib.suppress(Error, OSError):  # The other loop reports a place that cannot be used.
                 if place := await leader.call(messages.GetBackupPlace()):
-                    await self._serve_logs(
-                        leader, LogFiles(await asyncio.to_thread(place_at, place), self._key)
-                    )
+                    await self._serve_logs(leader, await asyncio.to_thread(place_at, place))
             await asyncio.sleep(RETRY_S)
 
-    async def _serve_logs(self, leader: Connection, logs: LogFiles) -> None:
+    async def _serve_logs(self, leader: Connection, place: Place) -> None:
+        backup, logs = Backup(place, self._tokens), LogFiles(place, *self._tokens)
+
+        def carry_out(order: LogOrder) -> LogOutcome:
+            if isinstance(order, WriteLog) and not order.files and backup.id() == order.backup_id:
+                backup.seal.find_key()
+                backup.seal.keep_tokens()
+            return logs.carry_out(order)
+
         while True:
             order = await leader.call(messages.NextLogOrder())
             try:
-                outcome = await asyncio.to_thread(logs.carry_out, order)
+                outcome = await asyncio.to_thread(carry_out, order)
             except (Error, OSError) as error:
                 outcome = LogFailed(str(error) or repr(error))
             await leader.call(messages.LogOrderDone(outcome))
@@ -77,7 +85,7 @@ class Agent:
             try:
                 if place := await leader.call(messages.GetBackupPlace()):
                     self._place = place
-                    await self._serve(leader, Backup(await asyncio.to_thread(place_at, place)))
+                    await self._serve(leader, Backup(await asyncio.to_thread(place_at, place), self._tokens))
             except (Error, OSError) as error:
                 log.warning("%s", error)
                 leader.notify(BackupProgress(str(error) or repr(error), isinstance(error, DamagedCopyError)))
@@ -85,7 +93,7 @@ class Agent:
 
     async def _serve(self, leader: Connection, backup: Backup) -> None:
         while True:
-            if order := await leader.call(messages.NextBackupOrder(await self._do(backup.listing))):
+            if order := await leader.call(messages.NextBackupOrder(await self._do(backup.checked_listing))):
                 await self._carry_out(leader, backup, order)
             else:
                 await leader.call(messages.AwaitBackupWork())
@@ -141,6 +149,7 @@ class Agent:
                 del pending[:PACK_BYTES]
                 packs += 1
 
+        await self._do(backup.seal.keep_tokens)
         await self._do(backup.begin, folder)
         if artifact := order.run.artifact:
             for each, holders in zip(artifact.with_volumes(), [order.holders, *order.volumes], strict=True):

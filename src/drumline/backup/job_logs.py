@@ -12,6 +12,7 @@ from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
 from drumline.backup.series import SeriesFiles
 from drumline.control.schema import CallRecord
+from drumline.encryption import OLD_TOKEN_VARIABLE
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
     ABANDONED,
@@ -28,7 +29,6 @@ from drumline.protocol.job_log_messages import (
     WriteLog,
     log_secret,
 )
-from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
 
 
 class LogFiles:
@@ -37,8 +37,10 @@ class LogFiles:
     So whatever a writer is told is in the log, the key's next taker finds.
     """
 
-    def __init__(self, place: Place, token: bytes) -> None:
-        self._place, self._backup, self._seal = place, Backup(place), Fernet(log_secret(token))
+    def __init__(self, place: Place, *tokens: bytes) -> None:
+        self._place, self._backup = place, Backup(place, tokens)
+        self._seals = [Fernet(log_secret(token)) for token in tokens]
+        self._seal = MultiFernet(self._seals)
         self._series = SeriesFiles(place, self._seal)
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
@@ -97,12 +99,12 @@ class LogFiles:
             except InvalidToken:
                 found.problem = (
                     f"its log in {self._place.url}/jobs/{order.key} is damaged, or is sealed with another "
-                    f"token. Give that token with --env {OLD_TOKEN_VARIABLE}"
+                    f"token. Run `drumline backup unlock` again, or give it with --env {OLD_TOKEN_VARIABLE}"
                 )
         return found
 
     def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
-        seals = MultiFernet([self._seal, *([Fernet(old_secret)] if old_secret else [])])
+        seals = MultiFernet([*self._seals, *([Fernet(old_secret)] if old_secret else [])])
         records: dict[str, bytes | None] = {}
         for file in chain:
             opened = seals.decrypt(self._place.read(file.path(order.key)))

@@ -4,7 +4,7 @@ import contextlib
 import re
 import secrets
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -13,14 +13,16 @@ import xxhash
 from msgspec import Struct
 
 from drumline.backup.places import Place
+from drumline.backup.seal import Seal, recovery_key
 from drumline.durable import Versioned
+from drumline.encryption import SEAL_BYTES
 from drumline.errors import DataLostError, Error
 from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, RunCopy, RunDescription, RunVersion
 from drumline.storage.artifact_client import digest_of
 
-VERSION = 1
+VERSION = 2
 PACK_BYTES = 16 * 2**20
-_CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
+CLAIM = re.compile(r"(\d+)-(\w+)\.v(\d+)")
 _ID = re.compile(r"\w+")
 _FOLDER = re.compile(r"r(\d+)\.cluster(\d+)\.generation(-?\d+)\.step(-?\d+)\.(running|ended)\.[0-9a-f]{8}")
 _KEY = re.compile(r"[0-9a-f]{24}-[0-9a-f]{24}")
@@ -85,28 +87,32 @@ class LogFile(NamedTuple):
 class Backup:
     """No data is written twice: each try at a copy has a folder of its own. Other files are left alone."""
 
-    def __init__(self, place: Place) -> None:
-        self._place = place
+    def __init__(self, place: Place, tokens: Sequence[bytes] = ()) -> None:
+        self._place, self._tokens, self.seal = place, tokens, Seal(place, tokens)
         self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
 
     def claims(self) -> list[tuple[int, str]]:
-        claims = [claim for name in self._place.sizes("clusters") if (claim := _CLAIM.fullmatch(name))]
+        claims = [claim for name in self._place.sizes("clusters") if (claim := CLAIM.fullmatch(name))]
         for claim in claims:
             self._check_version(int(claim[3]))
-        return sorted((int(claim[1]), claim[2]) for claim in claims)
+        return sorted({(int(claim[1]), claim[2]) for claim in claims})
 
     def claim(self, number: int, cluster: str) -> None:
         self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
 
-    def create(self) -> None:
+    def create(self, show_key: Callable[[bytes], None]) -> None:
         if self.listing().id:
             raise Error(f"{self._place.url} already holds a backup")
+        self.seal.key = recovery_key(self._tokens[0])
+        show_key(self.seal.key)
+        self.seal.keep_tokens()
         self.write_id(secrets.token_hex(16))
 
     def write_id(self, id: str) -> None:
         self._place.write(f"id/{id}", b"")
 
     def listing(self) -> BackupListing:
+        self.seal.find_key()
         receipts = self._place.sizes("completed")
         folders: dict[str, dict[str, int]] = defaultdict(dict, {folder: {} for folder in receipts})
         for path, size in self._place.sizes("runs").items():
@@ -118,7 +124,7 @@ class Backup:
             if match := _FOLDER.fullmatch(folder):
                 run, claim, generation, step = map(int, match.groups()[:4])
                 stated = [int(each[1]) for name in files if (each := _DESCRIPTION.fullmatch(name))]
-                packed = sum(size for name, size in files.items() if _PACK.fullmatch(name))
+                packed = sum(size - SEAL_BYTES for name, size in files.items() if _PACK.fullmatch(name))
                 version = RunVersion(generation, step, match[5] == "ended")
                 has_receipt, is_marked = (
                     folder in receipts,
@@ -145,6 +151,13 @@ class Backup:
         id = min(ids, default=_id_of_older_backup(claims, copies))
         return BackupListing(claims, copies, deleted, keys, id, not ids, logs, last_run)
 
+    def checked_listing(self) -> BackupListing:
+        """Raises unless the backup is sealed under a key of this cluster, or the place holds none."""
+        if (listing := self.listing()).id:
+            self.seal.check_usable()
+            self.seal.mend()
+        return listing
+
     def id(self) -> str:
         return min(self._ids(), default="") or self.listing().id
 
@@ -169,10 +182,15 @@ class Backup:
         return True
 
     def _checked_text(self, folder: str, name: str) -> bytes:
-        digest, _, text = self._place.read(f"runs/{folder}/{name}").partition(b"\n")
+        digest, _, text = self._open(folder, name).partition(b"\n")
         if digest != digest_of(text).encode():
             raise self.damage(folder, f"{name} does not match its digest")
         return text
+
+    def _open(self, folder: str, name: str) -> bytes:
+        if (data := self.seal.read(f"runs/{folder}/{name}")) is None:
+            raise self.damage(folder, f"{name} does not match its seal")
+        return data
 
     def write_key(self, name: str) -> None:
         self._place.write(f"keys/{name}", b"")
@@ -190,7 +208,7 @@ class Backup:
         self._place.write(f"runs/{folder}/rank-{Decimal(repr(float(ranked_at))):f}", b"")
 
     def write_pack(self, folder: str, number: int, data: bytes) -> None:
-        self._place.write(f"runs/{folder}/pack-{number}", data)
+        self.seal.write(f"runs/{folder}/pack-{number}", data)
 
     def checked_chunks(self, folder: str, stored: StoredRun) -> Iterator[bytes]:
         """The packs' bytes. Raises `DamagedCopyError` after the last chunk of a part that is wrong."""
@@ -208,14 +226,14 @@ class Backup:
 
     def _read_pack(self, folder: str, number: int) -> bytes:
         try:
-            return self._place.read(f"runs/{folder}/pack-{number}")
+            return self._open(folder, f"pack-{number}")
         except FileNotFoundError:
             raise self.damage(folder, f"pack-{number} is missing") from None
 
     def describe(self, folder: str, stored: StoredRun) -> None:
         """Completes the copy. Its receipt tells a lost description or folder from one never written."""
         text = msgspec.json.format(msgspec.json.encode(stored)) + b"\n"
-        self._place.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
+        self.seal.write(f"runs/{folder}/run-{stored.size}", f"{digest_of(text)}\n".encode() + text)
         self._place.write(f"completed/{folder}", b"")
         self._place.delete(f"runs/{folder}/{_UNFINISHED}")
 
@@ -243,7 +261,7 @@ class Backup:
         return DamagedCopyError(f"{self._place.url}/runs/{folder} is damaged: {how}")
 
     def _check_version(self, version: int) -> None:
-        if version != VERSION:
+        if version > VERSION:
             raise Error(f"{self._place.url} has format {version}, and this Drumline reads {VERSION}")
 
 

@@ -2,7 +2,7 @@
 
 import re
 
-from cryptography.fernet import Fernet, InvalidToken
+from cryptography.fernet import InvalidToken, MultiFernet
 
 from drumline.backup.layout import Backup
 from drumline.backup.places import Place
@@ -14,7 +14,7 @@ _ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
 class SeriesFiles:
     """A key's entry is written before its job does anything, and counts until the key is closed."""
 
-    def __init__(self, place: Place, seal: Fernet) -> None:
+    def __init__(self, place: Place, seal: MultiFernet) -> None:
         self._place, self._seal = place, seal
 
     def open_keys(self, series: str) -> dict[str, str]:

@@ -76,9 +76,11 @@ _checkpoints.command()(checkpoints.delete)
 
 
 _backup = typer.Typer(no_args_is_help=True)
-app.add_typer(_backup, name="backup", help="Begin a backup, or bring it up to date.")
+app.add_typer(_backup, name="backup", help="Begin a backup, bring it up to date, or unlock it.")
 _backup.command()(backup.init)
 _backup.command()(backup.sync)
+_backup.command()(backup.unlock)
+_backup.command()(backup.upgrade)
 
 
 @_backup.callback()

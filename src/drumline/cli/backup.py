@@ -1,24 +1,76 @@
 """Commands for the backup."""
 
+import getpass
+import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
 from typer import Argument
 
+from drumline.backup import upgrade as upgrading
 from drumline.backup.layout import Backup
-from drumline.backup.places import place_at
+from drumline.backup.places import Place, place_at
+from drumline.backup.seal import RECOVERY_KEY, RECOVERY_VARIABLE, Seal
 from drumline.cli.common import Dir, ask
+from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.protocol.backup_messages import SyncBackup
 
+Where = Annotated[str, Argument(metavar="FOLDER_OR_S3_URL")]
 
-def init(place: Annotated[str, Argument(metavar="FOLDER_OR_S3_URL")], dir: Dir = None) -> None:
-    """Begin a new, empty backup. Do it once, and only while its disk is mounted."""
-    if not (url := ClusterFolder(dir).checked_backup(place)):
+
+def init(place: Where, dir: Dir = None) -> None:
+    """Begin a new, empty backup, and print its recovery key. Do it once, while its disk is mounted."""
+    folder = ClusterFolder(dir)
+    Backup(found := _place(place, folder), _tokens_to_seal_with(folder)).create(_show_key)
+    print(f"{found.url} is a new backup. Give it to a cluster with --backup.")
+
+
+def upgrade(place: Where, dir: Dir = None) -> None:
+    """Seal a backup of 0.7.0 or earlier, and print its recovery key. Its clusters must be stopped."""
+    folder = ClusterFolder(dir)
+    upgrading.upgrade(found := _place(place, folder), _tokens_to_seal_with(folder), _show_key)
+    print(f"{found.url} is sealed.")
+
+
+def unlock(place: Where, dir: Dir = None) -> None:
+    """Let the cluster in this folder open a backup. Asks for the key, or takes $DRUMLINE_RECOVERY_KEY."""
+    folder = ClusterFolder(dir)
+    seal = Seal(found := _place(place, folder), [key := _recovery_key()])
+    if not seal.find_key():
+        raise LaunchError(f"{found.url} holds no backup that this recovery key opens")
+    with folder.locked():
+        folder.keep_old_tokens([*seal.kept_tokens(), key])
+    print(f"{folder.old_tokens_file} now opens {found.url}. Copy it to each other host before it starts.")
+
+
+def _place(place: str, folder: ClusterFolder) -> Place:
+    if not (url := folder.checked_backup(place)):
         raise LaunchError("a backup needs a folder, or s3://BUCKET/PREFIX")
-    Backup(place_at(url)).create()
-    print(f"{url} is a new backup. Give it to a cluster with --backup.")
+    return place_at(url)
+
+
+def _tokens_to_seal_with(folder: ClusterFolder) -> list[bytes]:
+    if not (token := given_token()):
+        with folder.locked():
+            token = folder.ensure_token()
+    return [os.fsencode(token), *folder.old_tokens()]
+
+
+def _show_key(key: bytes) -> None:
+    """It is flushed, so that nothing is sealed unless this has worked."""
+    print("Keep this recovery key away from the cluster and the backup. A rebuilt cluster needs it:")
+    print(f"\n    {key.decode()}\n", flush=True)
+
+
+def _recovery_key() -> bytes:
+    if not (text := os.environ.get(RECOVERY_VARIABLE)):
+        text = getpass.getpass("Recovery key: ") if sys.stdin.isatty() else sys.stdin.readline()
+    if not RECOVERY_KEY.fullmatch(key := os.fsencode(text.strip())):
+        raise LaunchError("a recovery key is `recovery-` and 64 hex digits, as `backup init` printed it")
+    return key
 
 
 def sync(dir: Dir = None) -> None:

@@ -10,6 +10,7 @@ from drumline.launch import hosts
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing
+from drumline.launch.processes import Daemon
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.handshake import UNENCRYPTED_PREFIX, opts_out
 
@@ -84,15 +85,20 @@ def token(
     unencrypted: Annotated[
         bool, Option("--unencrypted", help="Make a token that turns encryption off, for a trusted network.")
     ] = False,
+    new: Annotated[bool, Option("--new", help="Replace the token of a stopped cluster.")] = False,
     dir: Dir = None,
 ) -> None:
     """Print the cluster's token, making one if there is none. Whoever has it can run code on every node."""
-    folder = ClusterFolder(dir)
+    folder, prefix = ClusterFolder(dir), UNENCRYPTED_PREFIX if unencrypted else ""
     with folder.locked():
-        token = folder.ensure_token(UNENCRYPTED_PREFIX if unencrypted else "")
+        if new:
+            if any(map(Daemon.running_from, folder.path.glob("run/*.pid"))):
+                raise LaunchError("the cluster is running. First stop it, with `drumline down`")
+            folder.replace_token(prefix)
+        token = folder.ensure_token(prefix)
     if unencrypted and not opts_out(token.encode()):
         raise LaunchError(
             f"{folder.token_file} already holds a token that encrypts. To opt out, stop the cluster, "
-            "delete that file, run this again, and copy the new file to every host"
+            "run this again with --new, and copy `token` and `old-tokens` to every host"
         )
     print(token)

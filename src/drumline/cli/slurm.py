@@ -80,7 +80,7 @@ def slurm(
     with home.locked():  # A requeued job needs the same token, for the secrets in its checkpoints.
         token = given_token() or home.ensure_token()
     address = f"{host or _own_address(count)}:{split_address(ports.choose_addresses(1)[0])[1]}"
-    os.environ.update(Endpoint([address], token).variables)
+    os.environ.update(Endpoint([address], token).variables | home.old_token_variables())
     _ignore_warnings()
     with contextlib.ExitStack() as cleanup:
         children = _Children(cleanup)

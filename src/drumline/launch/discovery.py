@@ -36,6 +36,12 @@ def given_token() -> str:
     return os.environ.get("DRUMLINE_TOKEN", "").strip()
 
 
+def known_tokens(folder: ClusterFolder) -> list[bytes]:
+    """The environment's and the folder's, with the old ones last."""
+    current = given_token(), folder.read_token() if folder.token_file.exists() else ""
+    return list(dict.fromkeys([*(os.fsencode(token) for token in current if token), *folder.old_tokens()]))
+
+
 def find_cluster(dir: Path | None = None) -> Endpoint | None:
     """Look in `dir`, else at $DRUMLINE_ADDRESS, else in $DRUMLINE_DIR, else in the default folder.
 

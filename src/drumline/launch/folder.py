@@ -5,13 +5,14 @@ import fcntl
 import os
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
 from drumline.durable import Versioned, make_folder, replace_file
+from drumline.encryption import KEPT_TOKEN_VARIABLE, old_tokens
 from drumline.launch.failures import LaunchError
 
 FORMAT_VERSION = 1
@@ -44,6 +45,7 @@ class ClusterFolder:
     def __init__(self, path: Path | str | None = None) -> None:
         self.path = Path(path or os.environ.get("DRUMLINE_DIR") or DEFAULT_DIR).expanduser().absolute()
         self.token_file = self.path / "token"
+        self.old_tokens_file = self.path / "old-tokens"  # One on each line, newest first.
         self.shape_file = self.path / "cluster.json"
         self.address_file = self.path / "address"  # In place of the shape, on one host of many.
         self.stopped_marker = self.path / "stopped"  # Tells `drumline down` from a crash.
@@ -96,8 +98,27 @@ class ClusterFolder:
 
     def ensure_token(self, prefix: str = "") -> str:
         if not self.token_file.exists():
-            replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
+            self.replace_token(prefix)
         return self.read_token()
+
+    def old_tokens(self) -> list[bytes]:
+        """The folder's, and those in the environment. They open what was sealed before a change."""
+        kept = self.old_tokens_file.read_bytes().splitlines() if self.old_tokens_file.exists() else []
+        return list(dict.fromkeys(filter(None, map(bytes.strip, [*kept, *old_tokens()]))))
+
+    def old_token_variables(self) -> dict[str, str]:
+        tokens = self.old_tokens()
+        return {KEPT_TOKEN_VARIABLE: os.fsdecode(b"\n".join(tokens))} if tokens else {}
+
+    def replace_token(self, prefix: str) -> None:
+        """The old one is kept first, so that no kill loses it."""
+        if self.token_file.exists():
+            self.keep_old_tokens([self.read_token().encode()])
+        replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
+
+    def keep_old_tokens(self, tokens: Iterable[bytes]) -> None:
+        lines = dict.fromkeys([*tokens, *self.old_tokens()])
+        replace_file(self.old_tokens_file, b"".join(line + b"\n" for line in lines))
 
     def read_shape(self) -> Shape | None:
         if not self.shape_file.exists():

@@ -141,7 +141,7 @@ def _become(
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     command = daemon_command(config, str(folder.config_file(config.id)))
-    os.execve(command[0], command, daemon_environment(token))
+    os.execve(command[0], command, daemon_environment(token, folder))
 
 
 def _go_on_in_a_child() -> None:

@@ -172,7 +172,7 @@ class LocalCluster:
             fds = [claim.fileno(), *self.inherited_fds]
             spawn = partial(
                 subprocess.Popen,
-                env=daemon_environment(token),
+                env=daemon_environment(token, self.folder),
                 # A lasting cluster must not depend on the folder that it was started from.
                 cwd=self.folder.path if self.lifeline_fd is None else None,
                 pass_fds=fds if self.lifeline_fd is None else [*fds, self.lifeline_fd],
@@ -260,12 +260,12 @@ def daemon_command(config: ControllerConfig | NodeConfig, config_file: str) -> l
     return [sys.executable, "-P", "-m", module, config_file]  # -P: the user's files shadow no module.
 
 
-def daemon_environment(token: str) -> dict[str, str]:
+def daemon_environment(token: str, folder: ClusterFolder) -> dict[str, str]:
     if len(token.removeprefix(UNENCRYPTED_PREFIX)) < SHORTEST_TOKEN:
         raise LaunchError(
-            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, and could be guessed. Move its "
-            "file away, and keep it for DRUMLINE_OLD_TOKEN. `drumline token` then makes a new one"
+            f"the cluster's token has fewer than {SHORTEST_TOKEN} characters, and could be guessed. "
+            "`drumline token --new` replaces it"
         )
     dropped = {f"DRUMLINE_{name}" for name in PROGRAM_VARIABLES}
     kept = {name: value for name, value in os.environ.items() if name not in dropped}
-    return kept | {"DRUMLINE_TOKEN": token}
+    return kept | folder.old_token_variables() | {"DRUMLINE_TOKEN": token}

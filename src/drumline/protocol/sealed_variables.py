@@ -6,8 +6,6 @@ artifact, and goes from its nodes when the job ends.
 
 import msgspec
 
-# Opens the variables in checkpoints that were saved before the token changed.
-OLD_TOKEN_VARIABLE = "DRUMLINE_OLD_TOKEN"
 _SEALED = "DRUMLINE_SEALED_VARIABLES"  # It stands for all of them, after the digest of its key.
 
 

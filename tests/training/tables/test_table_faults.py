@@ -81,7 +81,6 @@ assert (dl.load_checkpoint("large").tables["large"].to_numpy() == expected).all(
 
 def test_a_large_table_is_spread_over_the_nodes_and_comes_back_from_the_backup(make_cluster, tmp_path):
     cluster, backup = make_cluster(up=False), tmp_path / "backup"
-    cluster.cli("backup", "init", backup)
     cluster.up(nodes=4, slots=1, memory="32MB", backup=backup)
     assert "restarts from step" in cluster.run(LARGE, 1).stderr
     folders = [cluster.disk(f"n{at}") for at in range(4)]

@@ -1,4 +1,4 @@
-"""Encrypts what may be a secret in a checkpoint, under the cluster's token, which no backup holds."""
+"""Encrypts what may be a secret in a checkpoint, under the cluster's token."""
 
 import contextlib
 import hmac
@@ -9,8 +9,8 @@ from typing import Any, NoReturn
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
+from drumline.encryption import OLD_TOKEN_VARIABLE, old_tokens
 from drumline.errors import ResumeError
-from drumline.protocol.sealed_variables import OLD_TOKEN_VARIABLE
 
 _GIVEN_UP = "lost"
 _CHUNK_BYTES = 8 * 2**20  # The cipher takes less than 2 GiB at once.
@@ -34,8 +34,9 @@ def seal(data: bytes, label: str) -> bytes:
 
 
 def unseal(sealed: bytes, label: str, key: str | None = None) -> bytes | None:
-    """Tries this cluster's token, and then `key` or else the old token. None if neither opens it."""
-    for cipher in _CIPHER, _cipher_of(os.fsencode(_old_token() if key is None else key)):
+    """Tries this cluster's token, and then `key` or else the old tokens. None if neither opens it."""
+    others = old_tokens() if key is None else [os.fsencode(key)]
+    for cipher in _CIPHER, *map(_cipher_of, others):
         with contextlib.suppress(InvalidTag):
             return cipher.decrypt(sealed, [os.fsencode(label)])
     return None
@@ -54,7 +55,7 @@ def unseal_object(sealed: Sealed, label: str) -> Any:
 
 def require_old_token(why: str) -> None:
     """Returns only if the user has given that token up."""
-    if _old_token() != _GIVEN_UP:
+    if os.environ.get(OLD_TOKEN_VARIABLE, "").strip() != _GIVEN_UP:
         raise ResumeError(
             f"{why}{_ASK}{OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
         )
@@ -63,7 +64,3 @@ def require_old_token(why: str) -> None:
 def refuse_for_old_token(why: str) -> NoReturn:
     """For a value that set-up does not give."""
     raise ResumeError(f"{why}{_ASK}start a new run with init_from")
-
-
-def _old_token() -> str:
-    return os.environ.get(OLD_TOKEN_VARIABLE, "").strip()

@@ -1,0 +1,108 @@
+"""The backup's recovery key, and the tokens that it guards. Every method blocks."""
+
+import contextlib
+import re
+from collections.abc import Sequence
+
+from drumline import encryption
+from drumline.backup.places import Place
+from drumline.errors import Error
+
+RECOVERY_VARIABLE = "DRUMLINE_RECOVERY_KEY"
+RECOVERY_KEY = re.compile(rb"recovery-[0-9a-f]{64}")
+UPGRADING = "seal/upgrading"
+_TOKEN = re.compile(r"token-[0-9a-f]{24}")
+_DESCRIPTION = re.compile(r"[^/]+/run-\d+")
+
+
+def recovery_key(token: bytes) -> bytes:
+    """Of a backup that is begun under this token. Among old tokens, a recovery key stands for itself."""
+    if RECOVERY_KEY.fullmatch(token):
+        return token
+    return b"recovery-" + encryption.derive(token, b"backup").hex().encode()
+
+
+def _name_of(token: bytes, key: bytes) -> str:
+    return f"token-{encryption.derive(key, token).hex()[:24]}"
+
+
+class Seal:
+    """A cluster seals only under a key that it finds in use, since the owner has been shown that one."""
+
+    def __init__(self, place: Place, tokens: Sequence[bytes]) -> None:
+        self._place, self._keys = place, list(dict.fromkeys(map(recovery_key, tokens)))
+        self._tokens = [token for token in tokens if not RECOVERY_KEY.fullmatch(token)]
+        self.key: bytes | None = None
+        self._names: dict[str, int] = {}  # In `seal/`, when the key was found.
+
+    def find_key(self) -> bool:
+        """Another backup may have been mounted since the last look."""
+        names = self._place.sizes("seal")
+        if not (self.key and names and names == self._names):
+            self._names = names
+            self.key = self._key_of([f"seal/{name}" for name in names]) or self._key_of(self._descriptions())
+        return self.key is not None
+
+    def _descriptions(self) -> list[str]:
+        """They show the key if `seal/` has been lost."""
+        return [f"runs/{path}" for path in self._place.sizes("runs") if _DESCRIPTION.fullmatch(path)]
+
+    def _key_of(self, paths: list[str]) -> bytes | None:
+        for key in self._keys:
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):
+                    if encryption.unseal(self._place.read(path), [key], path) is not None:
+                        return key
+        return None
+
+    @property
+    def is_begun(self) -> bool:
+        return any(_TOKEN.fullmatch(name) for name in self._names) or self.is_upgrading
+
+    @property
+    def is_upgrading(self) -> bool:
+        return UPGRADING.removeprefix("seal/") in self._names
+
+    def require_key(self) -> bytes:
+        """As of the last look."""
+        url = self._place.url
+        if self.key:
+            return self.key
+        if self.is_begun:
+            raise Error(
+                f"{url} is sealed under another token. Stop this cluster, and give it the backup's "
+                f"recovery key with `drumline backup unlock {url}`"
+            )
+        raise Error(f"{url} is not sealed. If 0.7.0 or earlier wrote it, run `drumline backup upgrade {url}`")
+
+    def check_usable(self) -> None:
+        self.require_key()
+        if self.is_upgrading:
+            url = self._place.url
+            raise Error(f"{url} is only partly sealed. Run `drumline backup upgrade {url}` again")
+
+    def write(self, path: str, data: bytes) -> None:
+        self._place.write(path, encryption.seal(data, self.require_key(), path))
+
+    def read(self, path: str) -> bytes | None:
+        """None unless it was sealed for this path, under this backup's key."""
+        return encryption.unseal(self._place.read(path), [self.key] if self.key else [], path)
+
+    def keep_tokens(self) -> None:
+        """Before anything is written that may need one, so that the recovery key alone opens all."""
+        key, names = self.require_key(), self._place.sizes("seal")
+        for token in self._tokens:
+            name = _name_of(token, key)
+            if name not in names or self.read(f"seal/{name}") != token:
+                self.write(f"seal/{name}", token)
+
+    def mend(self) -> None:
+        """A purge by age takes the first token before any run. A cluster that may only read leaves it."""
+        key = self.require_key()
+        if any(recovery_key(each) == key and _name_of(each, key) not in self._names for each in self._tokens):
+            with contextlib.suppress(OSError):
+                self.keep_tokens()
+
+    def kept_tokens(self) -> list[bytes]:
+        names = sorted(filter(_TOKEN.fullmatch, self._place.sizes("seal")))
+        return [token for name in names if (token := self.read(f"seal/{name}"))]

@@ -1,0 +1,173 @@
+"""A backup of 0.7.0 is sealed by a step that survives a kill, and its recovery key alone then opens it.
+
+Both fixtures are of a cluster that ran PROGRAM under TOKEN, and was lost during the run "half".
+Release 0.7.0 wrote the first, and the second is that one after `backup upgrade`.
+"""
+
+import itertools
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from drumline.backup.layout import Backup
+from drumline.backup.places import Folder
+from drumline.backup.seal import recovery_key
+from drumline.backup.upgrade import upgrade
+from drumline.errors import DataLostError, Error
+
+TOKEN = b"made-up-token-of-release-0.7.0"
+PLAIN, SEALED = "backup-1-0.7.0.tar.gz", "backup-2.tar.gz"
+PROGRAM = """
+import os, sys, time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    total, trail = np.zeros(1), ""
+    gang.track(total=total, mark=np.full(64, 77, np.uint8))
+    for epoch in gang.epochs(2):
+        for batch in epoch.batches(5):
+            total[:] = total / 2 + gang.all_reduce(np.array([float(batch["id"].sum())]))
+            trail += str(int(total[0]) % 10)
+            gang.report(total=total[0])
+            time.sleep(1000 * (gang.step == 9 and "HANG" in os.environ))
+    return total[0], trail
+
+name, *resume = sys.argv[1:]
+result = dl.train(fit, dl.range(100), workers=2, name=name, resume=bool(resume), checkpoint_every=8)
+print(*result.values[0], result.steps, len(result.metrics))
+"""
+CLEAN = "870.5537872314453 42850746251321748670 20 20\n"  # As 0.7.0 printed it.
+
+
+def unpacked(name, folder):
+    with tarfile.open(Path(__file__).with_name(name)) as archive:
+        archive.extractall(folder, filter="data")
+    return folder / "backup"
+
+
+def contents(folder, token=TOKEN):
+    backup = Backup(Folder(str(folder)), [token])
+    listing = backup.checked_listing()
+    stored = {copy.folder: backup.description(copy.folder) for copy in listing.copies if copy.is_whole}
+    data = {name: b"".join(backup.checked_chunks(name, each)) for name, each in stored.items()}
+    return listing.id, listing.claims, stored, data
+
+
+def files_in(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_a_half_finished_run_resumes_with_its_bits_and_the_recovery_key_alone(make_cluster, tmp_path):
+    folder, old, new = unpacked(PLAIN, tmp_path), make_cluster(up=False), make_cluster(up=False)
+    old.with_token(TOKEN)
+    options = "--nodes=2", "--slots=2", f"--backup={folder}"
+    assert "backup upgrade" in old.cli("up", *options, check=False).stderr
+    old.cli("down", check=False)
+    key = old.begin_backup(folder, "upgrade")
+
+    assert "backup unlock" in new.cli("up", *options, check=False).stderr
+    new.cli("down", check=False)
+    wrong = new.cli(
+        "backup", "unlock", folder, env={"DRUMLINE_RECOVERY_KEY": f"recovery-{0:064}"}, check=False
+    )
+    assert "no backup that this recovery key opens" in wrong.stderr
+    new.cli("backup", "unlock", folder, env={"DRUMLINE_RECOVERY_KEY": key})
+    new.cli("up", *options)
+    resumed = new.run(new.write(PROGRAM, "program.py"), "half", "resume")
+    assert resumed.stdout == CLEAN and "from step 8, which is from the backup" in resumed.stderr
+    new.down()
+
+    third = make_cluster(nodes=2, slots=2, backup=folder)  # The run is now under a token that nobody kept.
+    assert new.token.encode() in (third.dir / "old-tokens").read_bytes().split()
+    assert third.run(third.write(PROGRAM, "program.py"), "half", "resume").stdout == CLEAN
+
+
+class KilledError(Exception):
+    pass
+
+
+class Dying(Folder):
+    """It is killed in its change number `last`, before that file has its name."""
+
+    def __init__(self, folder, last):
+        super().__init__(str(folder))
+        self._left = itertools.count(last, -1)
+
+    def write(self, path, data):
+        if not next(self._left):
+            (draft := Path(self.url, f"{path}.new")).parent.mkdir(exist_ok=True)
+            draft.write_bytes(data[:5])
+            raise KilledError
+        super().write(path, data)
+
+    def delete(self, path):
+        if not next(self._left):
+            raise KilledError
+        super().delete(path)
+
+
+@pytest.mark.parametrize("second", [TOKEN, recovery_key(TOKEN)], ids=["token", "recovery key"])
+def test_an_upgrade_goes_on_after_a_kill_at_any_point(tmp_path, second):
+    expected = contents(unpacked(SEALED, tmp_path / "sealed"))
+    assert sorted(each.run.name for each in expected[2].values()) == ["half", "whole"]
+    for last in itertools.count():
+        folder, shown = unpacked(PLAIN, tmp_path / str(last)), []
+        try:
+            upgrade(Dying(folder, last), [TOKEN], shown.append)
+            break
+        except KilledError:
+            assert shown == [recovery_key(TOKEN)]
+        with pytest.raises(Error, match="backup upgrade"):
+            contents(folder)
+        upgrade(Folder(str(folder)), [second], shown.append)
+        assert contents(folder, shown[0]) == expected and shown[0] == shown[1]
+    assert last > 6 and contents(folder) == expected
+
+
+def test_nothing_is_sealed_if_the_key_cannot_be_shown(tmp_path):
+    def fail(key):
+        raise BrokenPipeError
+
+    before = files_in(folder := unpacked(PLAIN, tmp_path))
+    with pytest.raises(BrokenPipeError):
+        upgrade(Folder(str(folder)), [TOKEN], fail)
+    with pytest.raises(BrokenPipeError):
+        Backup(Folder(str(tmp_path / "new")), [TOKEN]).create(fail)
+    assert files_in(tmp_path) == before
+
+
+def test_a_sealed_backup_shows_no_name_state_or_token(tmp_path):
+    def shown(folder):
+        data = b"".join(files_in(folder).values())
+        return [each for each in (b'"half"', bytes([77]) * 64, TOKEN) if each in data]
+
+    folder = unpacked(PLAIN, tmp_path)
+    assert len(shown(folder)) == 2
+    upgrade(Folder(str(folder)), [TOKEN], print)
+    assert not shown(folder)
+
+
+@pytest.mark.parametrize("name", ["pack-0", "run-*"])
+@pytest.mark.parametrize("source", ["plain", "another run's"])
+def test_a_file_from_elsewhere_is_refused_and_no_later_upgrade_seals_it(tmp_path, name, source):
+    folder = unpacked(SEALED, tmp_path)
+    target = next(folder.glob(f"runs/r1.*/{name}"))
+    if source == "plain":
+        shutil.copy(unpacked(PLAIN, tmp_path / "plain") / target.relative_to(folder), target)
+    else:
+        shutil.copy(next(folder.glob(f"runs/r2.*/{name}")), target)
+    upgrade(Folder(str(folder)), [TOKEN], print)
+    (backup := Backup(Folder(str(folder)), [TOKEN])).checked_listing()
+    with pytest.raises(DataLostError, match="does not match its seal"):
+        next(backup.checked_chunks(target.parent.name, backup.description(target.parent.name)))
+
+
+def test_the_recovery_key_needs_no_other_file_and_the_owner_puts_the_token_back(tmp_path):
+    expected = contents(folder := unpacked(SEALED, tmp_path))
+    shutil.rmtree(folder / "seal")
+    assert contents(folder, recovery_key(TOKEN)) == expected == contents(folder)
+    (backup := Backup(Folder(str(folder)), [recovery_key(TOKEN)])).listing()
+    assert backup.seal.kept_tokens() == [TOKEN]
