@@ -66,6 +66,7 @@ def die_once_copied():
     (HERE / "died").touch(), os.kill(os.getpid(), signal.SIGKILL)
 
 def held(frame):
+    (HERE / f"held in {dl.runtime.context.current_worker().caller.attempt}").touch()
     wait_for_fault()
     return frame
 
@@ -78,7 +79,7 @@ rows = rows.map_batches(held, schema=schema)
     cluster = make_cluster(nodes=4, slots=2, zones=4)
     running = submit_as_steps(cluster, TRAINED, body, "assert found['id'].sum() == sum(range(600_000))")
     wait_for((cluster.work / "died").exists, "the first driver's end")
-    wait_for(lambda: "ready" in running.stdout.partition("goes on with")[2], "its successor's reducers")
+    wait_for((cluster.work / "held in 2").exists, "its successor's reducers")
     status, before = cluster.status(), scans(cluster)
     others = [node for node in status["nodes"] if node["id"] != status["jobs"][0]["node"]]
     cluster.kill(max(others, key=lambda node: node["store_bytes"])["id"])

@@ -75,7 +75,7 @@ def fit(gang):
         if at == 2:
             die_once()
 
-dl.train(fit, workers=1, checkpoint_every=1000)
+dl.train(fit, workers=1, checkpoint_every=1000, unchecked=[HERE / "died"])
 """
 
 
