@@ -24,7 +24,7 @@ def fault():
 
 @dl.step(repeatable=True)
 def run():
-    return dl.later(dl.train, fit, read(), workers=2, checkpoint_every=2, max_restarts=0)
+    return dl.later(dl.train, fit, read(), max_restarts=0, **OPTIONS)
 
 @dl.step(repeatable=True)
 def report(run):
@@ -60,7 +60,7 @@ else:
     shutil.rmtree(HERE / "t")
     os.rename(HERE / "backup", HERE / "t")
     overwrite(3)
-result = dl.train(fit, read(), workers=2, checkpoint_every=2, name="back", resume=not is_new, max_restarts=0)
+result = dl.train(fit, read(), name="back", resume=not is_new, max_restarts=0, **OPTIONS)
 print("total", result.values[0])
 """
 

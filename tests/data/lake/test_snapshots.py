@@ -12,6 +12,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 import drumline as dl
 
 HERE, KIND = Path(sys.argv[1]), sys.argv[2]
+OPTIONS = {"workers": 2, "checkpoint_every": 2, "unchecked": [HERE]}  # The loop stages its own fault there.
 
 def catalog():
     return SqlCatalog("test", uri=f"sqlite:///{HERE}/catalog.db", warehouse=f"file://{HERE}")
@@ -59,7 +60,7 @@ def fault():
 @dl.step(repeatable=True)
 def run():
     os.symlink(str(os.getpid()), HERE / "driver")
-    return dl.later(dl.train, fit, read(), workers=2, checkpoint_every=2)
+    return dl.later(dl.train, fit, read(), **OPTIONS)
 
 @dl.step(repeatable=True)
 def report(run):
@@ -75,7 +76,7 @@ if not (is_new := is_first("begun")):
 rows = read()
 if "fitted" in sys.argv:
     total(rows)
-result = dl.train(fit, rows, workers=2, checkpoint_every=2, name=KIND, resume=not is_new, max_restarts=0)
+result = dl.train(fit, rows, name=KIND, resume=not is_new, max_restarts=0, **OPTIONS)
 print("total", result.values[0])
 """
 
