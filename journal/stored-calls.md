@@ -2,7 +2,7 @@
 
 ## The problem
 
-A program [runs at most once](../docs/reruns.md), so a lost one leaves only the calls that it had stored. The first prototype stored one call at a time. An independent check (a model) broke it in three ways:
+A program [runs at most once](../docs/programs.md), so a lost one leaves only the calls that it had stored. The first prototype stored one call at a time. An independent check (a model) broke it in three ways:
 
 - The nightly job ended with the right bits, but made all its rows twice: 2.21 to 2.25 passes over its input, where 0.7.0 took 1.23 to 1.25. Equal bits had hidden that.
 - A retry of a failed run began at step 0.

@@ -33,9 +33,10 @@ def segments(arrivals, real=segments):
     return real(arrivals)
 """
 STEPPING = """
-def update(self, sums, real=Model.update, steps=iter(range(10**9))):
-    wait_at("training", lambda: next(steps) >= 300)
-    time.sleep(0.003 * os.path.exists("training"))
+def update(self, sums, real=Model.update):
+    self.updates = getattr(self, "updates", 0) + 1
+    wait_at("training", lambda: self.updates == 300)
+    time.sleep(0.003)  # So that a checkpoint has been saved by then.
     return real(self, sums)
 
 Model.update = update
@@ -63,7 +64,8 @@ class Nightly:
             (self.work / point).write_text(str(self.rows * 3 // 4))
         job = self.cluster.start_cli("submit", self.code / script, "--", "data", "--workers=3", "--epochs=3")
         if point:
-            wait_for((self.work / "reached").exists, point)
+            wait_for(lambda: (self.work / "reached").exists() or job.returncode is not None, point)
+            assert job.returncode is None, job.output
             self.cluster.kill(self._machine(point, loses_program))
             (self.work / point).unlink()
         self.output = job.wait(check=False).output
