@@ -71,7 +71,7 @@ def add_up(gang, scale=1, on_step=lambda gang: None):
     return float(total[0])
 
 def run_of(fn=add_up, rows=None, name="", call=dl.train, **options):
-    options = dict(workers=2, name=NAME + name, checkpoint_every=10) | options
+    options = dict(workers=2, name=NAME + name, checkpoint_every=10, unchecked=[os.getcwd()]) | options
     return call(fn, dl.range(100) if rows is None else rows, **options)
 
 later_run_of = partial(run_of, call=partial(dl.later, dl.train))

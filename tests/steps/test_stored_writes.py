@@ -290,7 +290,7 @@ GANG = """
                 rows_of(epoch.index).write_parquet({folder})
             if gang.rank == 0 and epoch.index == {dies_in}:
                 die_once()
-    dl.train(fit, dl.range(20), workers=2, checkpoint_every={every})
+    dl.train(fit, dl.range(20), workers=2, checkpoint_every={every}, unchecked=["died"])
 """
 
 
