@@ -219,7 +219,7 @@ def test_a_new_folder_gives_way_to_the_one_that_has_the_runs_files(tmp_path):
                     print(gang.step, file=scratch)
         return os.listdir(folder), best.exists(), name == scratch.name
 
-    assert train(fit, "folder", 1).values == [(["best"], True, True)]
+    assert train(fit, "folder", 1, unchecked=[tmp_path]).values == [(["best"], True, True)]
 
 
 def test_the_first_choice_among_files_comes_back(tmp_path):
