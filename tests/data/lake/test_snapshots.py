@@ -52,14 +52,18 @@ if is_first("made"):
 """
 
 RESTARTED = """
+import psutil
+
 def fault():
     overwrite(2)
-    os.kill(int(os.readlink(HERE / "driver")), signal.SIGKILL)
+    # PyIceberg leaves threads, so the call may be made in another process than its step's.
+    for each in psutil.process_iter(["cmdline"]):
+        if {"drumline.start", str(HERE)} <= set(each.info["cmdline"] or ()):
+            each.kill()
     signal.pause()
 
 @dl.step(repeatable=True)
 def run():
-    os.symlink(str(os.getpid()), HERE / "driver")
     return dl.later(dl.train, fit, read(), **OPTIONS)
 
 @dl.step(repeatable=True)
@@ -96,7 +100,7 @@ pytestmark = pytest.mark.parametrize("kind", ["delta", "iceberg"])
 
 def test_a_stored_run_has_its_snapshot_and_a_new_call_the_newest(shared_cluster, tmp_path, kind):
     done = shared_cluster.cli("submit", shared_cluster.write(HEAD + RESTARTED), "--", tmp_path, kind)
-    assert "totals 400 800" in done.stdout
+    assert "totals 400 800" in done.stdout and "resumes from step" in done.stdout
 
 
 def test_a_resumed_run_has_its_snapshot_or_names_it(shared_cluster, tmp_path, kind):
