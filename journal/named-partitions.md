@@ -42,4 +42,4 @@ fingerprints of half-finished runs. So a folder still reads back with the column
 ## Its cost
 
 On a disk, on a busy host, one or two runs each. Replacing one day takes 0.2 s in a table of 10 days, and 0.7 to 1.1 s in one of 2,000. That was 7 to 12 s while each folder's name was parsed by itself.
-Naming all 2,000 takes 32 to 41 s, against 12 to 21 s for the first write, since each process parses each named value once. A filtered read of that table takes 1.0 to 1.6 s, against 1.0 s in 0.7.0.
+Naming all 2,000 took 32 to 41 s, against 12 to 21 s for the first write, while each process parsed each named value. Names are now kept as a write spells them, so rows need no parse. A filtered read of that table takes 1.0 to 1.6 s, against 1.0 s in 0.7.0.

@@ -4,6 +4,7 @@ import errno
 import shutil
 from datetime import date, datetime
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import duckdb
 import pandas as pd
@@ -120,6 +121,60 @@ def test_a_functions_keys_need_the_type_of_the_named_values(tmp_path):
     assert table.ids() == [2]
 
 
+@pytest.mark.parametrize("below", ["", "/month=1/day=1"])
+def test_the_advice_names_every_key(tmp_path, below):
+    dl.range(1).with_columns(month=1, day=1).write_parquet(tmp_path, partition_by=["month", "day"])
+    options = {"overwrite": True} if below else {"partition_by": ["month", "day"]}
+    with pytest.raises(dl.PlanError, match=r"partitions=\{'month': \[...\], 'day': \[...\]\}"):
+        dl.range(1).with_columns(month=1, day=2).write_parquet(f"{tmp_path}{below}", **options)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [(1.0, 1), ("007", 7), (7, "07"), (datetime(2027, 1, 1), date(2027, 1, 1))]
+)
+def test_a_key_of_another_type_neither_doubles_a_partition_nor_replaces_another(table, old, new):
+    table.write([old], [1], partition_by="day")
+    with pytest.raises(dl.PlanError, match="types of the keys"):
+        table.write([new], [2], partitions={"day": [new]})
+    assert table.ids() == [1]
+
+
+@pytest.mark.parametrize(
+    ("values", "named", "left"),
+    [
+        (["7", "007"], [7], [2]),
+        ([1.0, 2.0], [1], [2]),
+        ([None, 1], [None], [2]),
+        ([datetime(2027, 1, 1), datetime(2027, 1, 2)], [date(2027, 1, 1)], [2]),
+        ([date(2027, 1, 1), date(2027, 1, 2)], pd.date_range("2027-01-01", periods=1), [2]),
+        ([1, 2], [], [1, 2]),
+    ],
+    ids=lambda each: repr(each)[:20],
+)
+def test_a_drop_compares_values_in_the_tables_type(table, values, named, left):
+    table.write(values, [1, 2], partition_by="day")
+    table.drop({"day": named})
+    assert table.ids() == left
+
+
+@pytest.mark.parametrize(
+    ("value", "named"),
+    [
+        (20270101, date(2027, 1, 1)),
+        (date(2027, 1, 1), datetime(2027, 1, 1, 3)),
+        (datetime(2027, 1, 1, tzinfo=ZoneInfo("Europe/Oslo")), datetime(2027, 1, 1)),
+    ],
+)
+def test_a_drop_that_could_delete_nothing_is_refused(tmp_path, value, named):
+    (table := Table(tmp_path / "t")).write([value], [1], partition_by="day")
+    with pytest.raises(dl.PlanError, match=r"is no partition of|need a time zone"):
+        table.drop({"day": [named]})
+    (tmp_path / "texts/day=1").mkdir(parents=True)
+    (tmp_path / "texts/day=1/a.csv").write_text("n\n1\n")
+    with pytest.raises(dl.PlanError, match="only files that end in"):
+        dl.drop_partitions(tmp_path / "texts", {"day": [1]})
+
+
 def test_a_day_is_replaced_with_all_its_cities_or_a_city_in_one_day(table):
     def write(rows, **partitions):
         rows = dl.from_polars(pl.DataFrame(rows, ["day", "city", "id"], orient="row"))
@@ -127,6 +182,10 @@ def test_a_day_is_replaced_with_all_its_cities_or_a_city_in_one_day(table):
 
     write([(1, "a", 1), (1, "b", 2), (2, "a", 3), (2, "b", 4)], day=[1, 2])
     write([(1, "c", 5)], day=[1])
+    with pytest.raises(dl.PlanError, match="pairs or all combinations"):
+        write([(1, "b", 7), (2, "a", 8)], day=[1, 2], city=["b", "a"])
+    with pytest.raises(dl.PlanError, match="does not name 'day'"):
+        write([(1, "a", 7)], city=["a"])
     write([(2, "a", 6)], day=[2], city=["a"])
     assert table.ids() == [4, 5, 6]
     with pytest.raises(dl.PlanError, match="the table's own keys"):

@@ -457,10 +457,7 @@ class Dataset:
         if partitions is not None:
             named = NamedPartitions.listed("write_parquet", partitions, self.plan.schema)
             keys, overwrite = keys or tuple(named.names), True
-            if others := named.names.keys() - keys:
-                raise PlanError(
-                    f"write_parquet: partitions names {min(others)!r}, and partition_by does not."
-                )
+            named.check_keys(keys)
         engine.write_parquet(
             self.plan, os.fspath(folder), bool(overwrite), storage_options or {}, keys, named
         )

@@ -27,15 +27,23 @@ def drop_partitions(
     from drumline.data.output_folder import Folder
 
     is_missing = isinstance(partitions, str) and partitions == "missing"
-    named = None if is_missing else NamedPartitions.listed("drop_partitions", partitions)
     refuse_in_a_workers_import("drop_partitions")
-    session, folder = current_session(), Folder(os.fspath(table), storage_options or {}, (), named)
+    session, folder = current_session(), Folder(os.fspath(table), storage_options or {})
     effects.begin("drop_partitions")
     publish.prepare(session, folder)
+    files = folder.files_that_are_read()
     if not (folder.before or folder.slips or folder.has_receipt()):
         raise PlanError(f"drop_partitions: there is no table at {folder.name}.")
-    folders = {os.path.dirname(path[len(folder.path) :]) for path in folder.files_that_are_read()}
-    keys = {key for each in folders for key in partition_of(each)}
-    if named and folders and (unknown := named.names.keys() - keys):
-        raise PlanError(f"drop_partitions: {folder.name} has the keys {sorted(keys)}, not {min(unknown)!r}.")
+    if files and not (folder.has_receipt() or any(path.endswith(".parquet") for path in files)):
+        raise PlanError(
+            f"drop_partitions deletes only files that end in .parquet, and {folder.name} has none."
+        )
+    if not is_missing:
+        with folder.naming_errors():
+            folder.named = NamedPartitions.listed("drop_partitions", partitions, folder.stored_types())
+        keys = {key for path in files for key in partition_of(os.path.dirname(path[len(folder.path) :]))}
+        if files and (unknown := folder.named.names.keys() - keys):
+            raise PlanError(
+                f"drop_partitions: {folder.name} has the keys {sorted(keys)}, not {min(unknown)!r}."
+            )
     publish.drop_partitions(session, folder, secrets.token_hex(8))

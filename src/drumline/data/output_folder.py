@@ -13,7 +13,7 @@ from drumline.data.io.destination import Destination, Entry
 from drumline.data.io.enclosing import Enclosing, table_with_log, upwards
 from drumline.data.io.hive import partition_of, same_partitions
 from drumline.data.io.leftovers import is_leftover, is_partition
-from drumline.data.io.named_partitions import NamedPartitions
+from drumline.data.io.named_partitions import NamedPartitions, example_of
 from drumline.data.io.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
 from drumline.data.io.s3_client import SCHEME, S3Client
 from drumline.data.io.s3_errors import BadKeysError
@@ -28,6 +28,7 @@ from drumline.data.io.staging import (
     stamp_of,
 )
 from drumline.data.io.storage import absolute_path
+from drumline.data.io.stored_types import column_types
 from drumline.data.io.written_names import STAGING, marked_by, written_by
 from drumline.errors import Error, PlanError
 from drumline.runtime.context import goes_with_the_job
@@ -163,7 +164,7 @@ class Folder:
         """The files that the write is to delete."""
         self._refuse_table_formats(self.before)
         if self.named:
-            return self._replaced_in_named()
+            return self._replaced_in_named(self.named)
         old = _parquet_files(self.before)
         if self.before and not overwrite:
             raise PlanError(f"write_parquet: {self.name} already has files. {self._how_to_replace(old)}")
@@ -182,14 +183,21 @@ class Folder:
             return "Pass overwrite=True to replace them."
         return (
             f"To add or replace some partitions and keep the others, name them with "
-            f"partitions={{{keys[0]!r}: [...]}}. With overwrite=True alone, all old partitions are deleted."
+            f"{example_of(keys)}. With overwrite=True alone, all old partitions are deleted."
         )
 
     def _keys_of(self, entry: Entry) -> tuple[str, ...]:
         return tuple(partition_of(os.path.dirname(entry.path[len(self.path) + 1 :])))
 
-    def _replaced_in_named(self) -> list[Entry]:
-        named = self.within_named(os.path.dirname(entry.path) for entry in self.before)
+    def stored_types(self) -> dict[str, pl.DataType]:
+        """Those of one file, with any keys that its footer has."""
+        files = [entry for entry in _parquet_files(self.before) if entry.size and self._is_read(entry)]
+        return column_types(self.destination, max(files)) if files else {}
+
+    def _replaced_in_named(self, partitions: NamedPartitions) -> list[Entry]:
+        folders = {os.path.dirname(entry.path) for entry in self.before}
+        partitions.check_types(self.stored_types(), [each[len(self.path) + 1 :] for each in folders])
+        named = self.within_named(folders)
         inside = [entry for entry in self.before if os.path.dirname(entry.path) in named]
         self._refuse_rows_that_stay([*inside, *filter(self.destination.is_link_to_folder, self.before)])
         old, keys = _parquet_files(inside), self.partition_by
