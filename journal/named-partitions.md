@@ -15,7 +15,9 @@ receipt, an extended attribute on each folder, and folders' times.
 Values are compared in the column's type, so `7` replaces `day=07` among integers, and `"1"` leaves `day=01` alone among texts. The rows of a function have no type until they are made.
 Their old files are chosen by the values' own type, and the write is refused if its new folders would not have been chosen by that.
 
-Such a write conflicts with any other to the same table. Letting writes to different days overlap would need the slips of old tables to be made under a lock of their own.
+At first such a write conflicted with any other to the same table. Of three days written at once two failed, and a retention job ended the night's write. Now a call states its partitions in its staging folder, and stops only those that share one.
+Before it makes its plan it takes a turn, and lists the other partitions again, so its slips and its receipt's number are those of the table as it then is. The turn only saves work: the commit's own check of rivals and files is unchanged.
+The price is that a dead write's files stay while other days are written, and Polars cannot read the bare folder meanwhile. Age is the only sign of death that needs no heartbeat, so they go after 12 hours.
 
 ## Missing
 

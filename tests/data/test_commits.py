@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.data import output_folder, publish
+from drumline.data import output_folder, publish, turns
 from drumline.data.io import staging
 from drumline.data.io.destination import Destination
 from drumline.data.io.listing import Listing
@@ -25,7 +25,7 @@ from tests.support.fake_s3 import CUT_SHORT
 from tests.support.memory_s3 import MemoryS3
 
 STEPS = ["entries", "read", "write", "write_first", "move", "delete", "make_folder", "delete_folder"]
-DAYS = {"a0": (0, 1), "b0": (1, 2), "c0": (0, 2)}  # The partitions of each write, by its tag.
+DAYS = {"a0": (0, 1), "b0": (1, 2), "c0": (0, 2), "d0": (3,)}  # The partitions of each write, by its tag.
 CURRENT = SimpleNamespace(run=lambda confirmation: confirmation.close())
 
 
@@ -181,6 +181,45 @@ def test_a_writer_of_named_partitions_stops_at_each_step(new_table, monkeypatch,
         writer.wake(only_to_die=is_killed)
         assert list(map(tag_in, table.raw())) == ["c0"] * 2 and not table.losses()
     assert step > 20 and table.read() == ["a0", "b0", "b0"] and not table.losses()
+
+
+def begin_days(table, tag):
+    return table.begin(tag, named=NamedPartitions.listed("write_parquet", {"day": DAYS[tag]}))
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
+def test_a_writer_of_other_partitions_commits_wherever_the_first_stops(new_table, monkeypatch, is_killed):
+    writer = Interruption(monkeypatch)
+    for step in itertools.count():
+        table = new_table()
+        first, second = begin_days(table, "b0"), begin_days(table, "d0")
+        was_stopped = writer.start(lambda: table.end(first, "b0"), step)  # noqa: B023
+        has_won = table.end(second, "d0")
+        writer.wake(only_to_die=is_killed)
+        assert has_won and not table.losses()
+        with_first, without = ["a0", "b0", "b0", "d0"], ["a0", "a0", "d0"]
+        assert (
+            table.read() in {True: [with_first], False: [without], None: [with_first, without]}[writer.result]
+        )
+        if not was_stopped:
+            break
+    assert step > 20 and writer.result
+
+
+def test_only_a_write_of_the_same_partition_or_a_far_later_one_stops_a_named_write(new_table, monkeypatch):
+    table = new_table()
+    first, second = begin_days(table, "b0"), begin_days(table, "d0")
+    assert table.end(begin_days(table, "c0"), "c0") and not table.end(first, "b0")
+    assert [each.path for each in table.folder.stagings()] == [second.staging.path]
+    monkeypatch.setattr(turns, "_LONGEST_WRITE_S", 0)
+    assert table.end(begin_days(table, "b0"), "b0") and not table.folder.stagings()
+
+
+def test_a_file_that_came_to_a_named_partition_during_the_write_is_not_deleted(new_table):
+    write = begin_days(table := new_table(), "b0")
+    table.folder.destination.write(f"{table.folder.path}/day=1/batch-c0.parquet", b"PAR1")
+    assert not table.end(write, "b0")
+    assert sorted(table.read()) == ["a0", "a0", "c0"]
 
 
 def test_of_two_writers_that_overlap_exactly_one_commits(new_table, monkeypatch):

@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime
 from pathlib import Path
 from zoneinfo import ZoneInfo
@@ -316,6 +317,14 @@ def test_dropping_deletes_the_named_partitions_and_no_others(table):
         table.drop({"night": [2]})
     with pytest.raises(dl.PlanError, match="no table"):
         dl.drop_partitions(f"{table.name}s", "missing", **table.options)
+
+
+def test_days_are_written_and_dropped_side_by_side(table):
+    table.write([0, 1], partition_by="day")
+    with ThreadPoolExecutor(5) as threads:
+        calls = [threads.submit(table.write, [n], [n * 10], partitions={"day": [n]}) for n in (1, 2, 3)]
+        calls += [threads.submit(table.drop, each) for each in ({"day": [0]}, "missing")]
+    assert [call.exception() for call in calls] == [None] * 5 and table.ids() == [10, 20, 30]
 
 
 @pytest.fixture

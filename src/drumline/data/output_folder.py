@@ -99,6 +99,15 @@ class Folder:
         found = (receipt_at(entry.path) for entry in [*entries, *self._above()])
         self.receipts = sorted({each.write: each for each in found if each}.values())
 
+    def look_at_other_partitions(self) -> None:
+        """Again, since other writes may have changed them. The named ones must stay as they were found."""
+        first = self.before
+        self.look()
+        folders = (os.path.dirname(entry.path) for entry in [*first, *self.before])
+        own = self.within_named(folders) if self.named else set()
+        self.before = [entry for entry in self.before if os.path.dirname(entry.path) not in own]
+        self.before += [entry for entry in first if os.path.dirname(entry.path) in own]
+
     def has_receipt(self) -> bool:
         return any(each.folder == self.path for each in self.receipts)
 

@@ -106,9 +106,9 @@ class Staging:
         entries = self.files.entries(self.path, recursive=True)
         return {entry.path[len(self.path) + 1 :]: entry.size for entry in entries}
 
-    def open(self) -> None:
+    def open(self, claim: bytes = b"") -> None:
         self.files.make_folder(self.path)
-        self.files.write(self._path_of(OPEN), b"")
+        self.files.write(self._path_of(OPEN), claim)
         if (
             self.files.s3
             and (tidy := os.path.normpath(self.table)) != self.table
