@@ -32,6 +32,7 @@ from drumline.rpc.sockets import split_address
 from tests.data import paused_writer
 from tests.data.lake import tables
 from tests.data.reading import read
+from tests.data.test_partitions import Table
 from tests.data.test_table_model import History
 from tests.support.waiting import wait_for
 
@@ -348,3 +349,12 @@ def test_no_file_lands_when_its_request_reaches_the_store_after_the_next_write(s
     with pytest.raises(ClientError, match="NoSuchUpload"):
         call(*late)
     assert pl.read_parquet("s3://logs/landed/*.parquet", credential_provider=None, **options).height == 5
+
+
+def test_days_are_written_side_by_side(s3, connected):
+    table = Table("s3://logs/days", s3.options())
+    table.write([0, 1], partition_by="day")
+    with ThreadPoolExecutor(4) as threads:
+        calls = [threads.submit(table.write, [n], [n * 10], partitions={"day": [n]}) for n in (1, 2, 3)]
+        calls.append(threads.submit(table.drop, {"day": [0]}))
+    assert [call.exception() for call in calls] == [None] * 4 and table.ids() == [10, 20, 30]
