@@ -215,6 +215,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [How a node starts, watches and ends its processes](node-processes.md)
 - [What Drumline assumes of its host](hosts.md)
 - [Encryption: TLS from the token, with records framed outside OpenSSL](encryption.md)
+- [Encryption on disk, and the backup's recovery key](encryption-on-disk.md)
 - [How soon to give up on a silent machine](suspicion.md)
 - [Load is not failure](load-is-not-failure.md)
 - [One sick node costs only its share](sick-nodes.md)

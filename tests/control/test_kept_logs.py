@@ -59,9 +59,9 @@ def test_a_flood_keeps_its_end_and_spares_other_jobs():
     assert sum(map(len, leader.successor().stored.values())) < 1.01 * kept_logs.BYTES_IN_ALL
 
 
-def test_the_newest_output_is_read_across_a_logs_files(tmp_path):
-    (log := tmp_path / "j1.0.log").write_bytes(b"abcd")
-    (tmp_path / "j1.0.log.4").write_bytes(b"ef")
+def test_the_newest_output_is_read_across_a_logs_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(program_log, "FILE_BYTES", 4)
+    program_log.write_whole(log := tmp_path / "j1.0.out", b"abcdef")
     assert program_log.read_newest(log, 1, 100) == LogChunk(1, b"bcdef")
     assert program_log.read_newest(log, 1, 3) == LogChunk(3, b"def")
     assert program_log.read_newest(log, 6, 3) == LogChunk(6, b"")

@@ -24,6 +24,7 @@ class Hosts(Cluster):
         self._size = f"--slots={slots}", f"--memory={memory}"
         self._controllers = ",".join(f"{address}:{PORT}" for address in self._network.addresses[:controllers])
         self.env = clean_environment(DRUMLINE_ADDRESS=self._controllers, DRUMLINE_TOKEN=secrets.token_hex(32))
+        self.with_token(self.env["DRUMLINE_TOKEN"].encode())  # For checkers. No machine looks there.
         self._lives = {id: [] for id in self.machines}
 
     def up(self, *ids):

@@ -1,7 +1,6 @@
 """What the kernel and the disks show, read without any of Drumline's code."""
 
 import contextlib
-import json
 import os
 import struct
 import time
@@ -9,11 +8,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import xxhash
+from cryptography.exceptions import InvalidTag
 
 from tests.faults.record import Sampled
+from tests.support import sealed
 
-_HEADER = struct.Struct("<8sII32s")  # As docs/formats-node.md gives it.
-_PACKED_BYTES = 256 * 2**10
 _VANISHED = (FileNotFoundError, ProcessLookupError, PermissionError)
 
 
@@ -31,16 +30,26 @@ def copies_on(disk):
         names = os.listdir(vault := disk / "vault")
         noted = {name.partition(".")[0] for name in names if name.endswith(".commit")}
         for name in names:
-            if name.endswith(".bundle") and (copy := _intact(vault / name)):
+            if name.endswith(".bundle") and (copy := _intact(vault / name, _token_of(disk))):
                 found[copy] = name.partition(".")[0] in noted
     return found
 
 
-def _intact(path):
-    with contextlib.suppress(FileNotFoundError, ValueError, KeyError, struct.error), path.open("rb") as file:
-        manifest = json.loads(file.read(_HEADER.unpack(file.read(_HEADER.size))[2]))
+def _token_of(disk):
+    """From the folder of the cluster, which holds all of its machines' disks."""
+    return next(file for each in disk.parents if (file := each / "token").exists()).read_bytes().strip()
+
+
+def _intact(path, token):
+    damage = FileNotFoundError, ValueError, KeyError, struct.error, InvalidTag
+    with contextlib.suppress(*damage), path.open("rb") as file:
+        manifest = sealed.read_manifest(file, token)
         for digest, size in manifest["sizes"].items():
-            part = file.read(size) if size < _PACKED_BYTES else path.with_name(f"{digest}.part").read_bytes()
+            if size < sealed.PACKED_BYTES:
+                part = sealed.read_part(file, digest, size, token)
+            else:
+                with path.with_name(sealed.part_name(digest, token)).open("rb") as own:
+                    part = sealed.read_part(own, digest, size, token)
             if xxhash.xxh3_128_hexdigest(part) != digest:
                 return None
         return Copy(*(manifest["bundle"][name] for name in Copy._fields))

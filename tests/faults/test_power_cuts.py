@@ -80,3 +80,30 @@ def test_the_backup(make_cluster, tmp_path):
         disks.cut_power("backup")
         check_night(rebuilt := make_cluster(up=False).with_token_of(lost).up(**size), lost.work)
         rebuilt.down()
+
+
+FLOOD = """
+import itertools, pathlib, sys, time
+if not (mark := pathlib.Path(sys.argv[1])).exists():
+    mark.touch()
+    for number in itertools.count():
+        print(f"line {number} " + "x" * 2000, flush=True)
+        time.sleep(0.002)
+"""
+
+
+def test_a_log_keeps_what_was_shown_and_says_that_it_was_cut(make_cluster):
+    cluster = make_cluster(up=False)
+    cluster.dir.mkdir(mode=0o700)
+    with contextlib.closing(Disks(cluster.dir, ["nodes"])) as disks:
+        cluster.up(nodes=1, slots=1, memory="64MB")
+        cluster.cli("submit", "--detach", cluster.write(FLOOD), "--", cluster.work / "begun")
+        wait_for(lambda: "line 300 " in cluster.cli("logs", "j1").stdout, "more than the controller copies")
+        shown = cluster.cli("logs", "j1").stdout
+        cluster.kill("n0")
+        disks.cut_power("nodes")
+        cluster.up().wait_for_status(lambda status: status["jobs"][0]["state"] != "running")
+        kept = cluster.cli("logs", "j1", check=False).stdout
+        cluster.down()
+    assert kept.startswith(shown) and "\0" not in kept
+    assert kept.count("so its last output may be missing") == 1

@@ -4,19 +4,18 @@ This runs inside namespaces of its own, so it can see and touch only the process
 """
 
 import contextlib
-import json
 import os
 import random
 import secrets
 import shutil
 import signal
-import struct
 import subprocess
 import time
 from pathlib import Path
 
 from tests.independent.program import note
 from tests.independent.workload import DRUMLINE, PATIENCE
+from tests.support import sealed
 from tests.support.network import Network, address_of
 from tests.support.processes import stop_all
 from tests.support.throttle import throttled
@@ -77,10 +76,10 @@ class Machine:
     def artifacts(self):
         """The run and step of each whole checkpoint on this disk, read as docs/formats-node.md says."""
         for path in self.disk.glob("node/vault/*.bundle"):
-            content = path.read_bytes()
-            manifest = json.loads(content[48 : 48 + struct.unpack_from("<I", content, 12)[0]])
+            with path.open("rb") as file:
+                manifest = sealed.read_manifest(file, token := os.environb[b"DRUMLINE_TOKEN"])
             large = [part for part, size in manifest["sizes"].items() if size >= 256 * 1024]
-            if all(path.with_name(f"{part}.part").exists() for part in large):
+            if all(path.with_name(sealed.part_name(part, token)).exists() for part in large):
                 yield manifest["bundle"]["owner"], manifest["bundle"]["step"]
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from drumline.encryption import stored_size
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.node import checkpoint_store as vault
 from drumline.protocol.control_messages import CopyLost, HeldCopy
@@ -18,6 +19,7 @@ from drumline.protocol.node_messages import (
     HoldArtifact,
     NoteCommit,
     PruneArtifacts,
+    ReadPart,
     UnnotedCopies,
 )
 from drumline.protocol.store_messages import Keep
@@ -83,7 +85,7 @@ async def test_a_repeated_part_is_stored_once_and_lasts_as_long_as_its_last_arti
     second, parts = artifact_of(b"two", step=2)
     parts += [ArtifactPart(digest_of(content), len(content)) for content in (b"small", LARGE)]
     await asyncio.gather(*(node.call(HoldArtifact(CALLER, second, parts)) for _ in range(3)))
-    assert sum(path.stat().st_size for path in files_of(node)) < len(LARGE) + 2000
+    assert sum(path.stat().st_size for path in files_of(node)) < stored_size(len(LARGE)) + 2000
     await node.link.call(PruneArtifacts(1, "r1", second))
     assert len(files_of(node)) == 3
     assert [await read(node, second, content) for content in (b"small", LARGE)] == [b"small", LARGE]
@@ -339,9 +341,9 @@ async def test_files_are_synced_before_they_are_named_and_the_folder_after(rig, 
 @with_rig
 async def test_an_unknown_format_is_refused_and_left_alone(rig, monkeypatch):
     with monkeypatch.context() as newer:
-        newer.setattr(artifact_files, "FORMAT", 2)
+        newer.setattr(artifact_files, "FORMAT", 3)
         await open_vault(rig, []).hold(*artifact_of(b"root"))
-    with pytest.raises(Error, match="has format 2"):
+    with pytest.raises(Error, match="has format 3"):
         open_vault(rig, [])
     assert len(list((rig.folder / "vault").iterdir())) == 2
 
@@ -365,3 +367,27 @@ async def test_a_bundle_that_was_never_committed_goes_with_its_run_though_its_ma
     flip(next((rig.folder / "vault").glob("*.bundle")), 70)
     await open_vault(rig, []).prune(PruneArtifacts(1, "r1", None))
     assert not list((rig.folder / "vault").iterdir())
+
+
+@with_rig
+async def test_another_token_deletes_nothing_and_with_the_old_one_the_parts_are_sealed_anew(rig, monkeypatch):
+    def stored():
+        return {path: path.read_bytes() for path in (rig.folder / "vault").iterdir()}
+
+    monkeypatch.setenv("DRUMLINE_TOKEN", "the first")
+    first, parts = artifact_of(b"a small secret", LARGE)
+    await open_vault(rig, []).hold(first, parts)
+    before = stored()
+    shown = b"".join([*before.values(), *(path.name.encode() for path in before)])
+    assert not [each for each in (b"secret", LARGE[:16], digest_of(LARGE).encode()) if each in shown]
+    monkeypatch.setenv("DRUMLINE_TOKEN", "the second")
+    with pytest.raises(Error, match="sealed under another token"):
+        open_vault(rig, [])
+    assert stored() == before
+
+    monkeypatch.setenv("DRUMLINE_OLD_TOKEN", "the first")
+    second, parts = artifact_of(b"next", step=2)
+    await (held := open_vault(rig, [])).hold(second, [*parts, ArtifactPart(digest_of(LARGE), len(LARGE))])
+    await held.prune(PruneArtifacts(1, "r1", second, ended=True))
+    monkeypatch.delenv("DRUMLINE_OLD_TOKEN")
+    assert await open_vault(rig, []).read(ReadPart(second, digest_of(LARGE), 0, len(LARGE))) == LARGE

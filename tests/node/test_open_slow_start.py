@@ -8,11 +8,11 @@ import os, time
 if os.path.exists({slow!r}):
     from drumline.storage import artifact_files
 
-    def scan(folder, scan=artifact_files.scan):
+    def scan(*arguments, scan=artifact_files.scan):
         open({slow!r} + " scan", "w").close()
         while os.path.exists({slow!r}):
             time.sleep(0.05)
-        return scan(folder)
+        return scan(*arguments)
 
     artifact_files.scan = scan
 """

@@ -1,11 +1,12 @@
 import asyncio
 import os
+import random
 from unittest.mock import Mock
 
 import pytest
 
 from drumline.cli.follow import relay_output
-from drumline.node.programs import program_log
+from drumline.node.programs import log_frames, program_log
 from drumline.protocol.node_messages import LogChunk, ReadLog
 
 
@@ -24,7 +25,7 @@ def record(path, data):
 
 @pytest.mark.parametrize(("size", "first_kept"), [(0, 0), (10, 0), (20, 0), (21, 10), (30, 10), (95, 80)])
 def test_the_newest_two_files_are_kept(tmp_path, size, first_kept):
-    program_log.begin(path := tmp_path / "j1.0.log", set())
+    program_log.begin(path := tmp_path / "j1.0.out", set())
     record(path, whole := bytes(range(size)))
     assert program_log.read(path, 0).offset == first_kept
     kept, offset = b"", 0
@@ -33,22 +34,22 @@ def test_the_newest_two_files_are_kept(tmp_path, size, first_kept):
     assert kept == whole[first_kept:]
 
 
-def test_a_long_log_in_one_file_is_read_whole(tmp_path):
-    (path := tmp_path / "j1.0.log").write_bytes(bytes(range(95)))
-    assert program_log.read(path, 50) == LogChunk(50, bytes(range(50, 95)))
+def test_a_plain_log_of_an_earlier_release_is_read(tmp_path):
+    (tmp_path / "j1.0.log").write_bytes(bytes(range(95)))
+    assert program_log.read(tmp_path / "j1.0.out", 50) == LogChunk(50, bytes(range(50, 95)))
 
 
 def test_only_ended_logs_make_room_for_a_new_one(tmp_path, monkeypatch):
     monkeypatch.setattr(program_log, "ENDED_FILES_KEPT", 0)
-    ended, running, new = (tmp_path / f"j{number}.0.log" for number in range(3))
+    ended, running, new = (tmp_path / f"j{number}.0.out" for number in range(3))
     record(ended, bytes(25)), record(running, bytes(25))
     program_log.begin(new, {running, new})
-    assert sorted(os.listdir(tmp_path)) == ["j1.0.log.10", "j1.0.log.20", "j2.0.log"]
+    assert sorted(os.listdir(tmp_path)) == ["j1.0.out.10", "j1.0.out.20", "j2.0.out"]
 
 
 def test_a_full_disk_is_reported_once_and_the_pipe_is_still_emptied(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(program_log, "CHUNK_BYTES", 4)
-    (path := tmp_path / "j1.0.log").symlink_to("/dev/full")
+    (path := tmp_path / "j1.0.out").symlink_to("/dev/full")
     record(path, bytes(25))
     assert caplog.text.count("No space left") == 1
 
@@ -56,7 +57,7 @@ def test_a_full_disk_is_reported_once_and_the_pipe_is_still_emptied(tmp_path, mo
 def all_of(recorder):
     """With a dot for each byte that a reader is told is missing."""
     kept = b""
-    while (chunk := program_log.read(recorder.path, len(kept), recorder.unwritten)).data:
+    while (chunk := program_log.read(recorder.path, len(kept), recorder.refused)).data:
         kept = kept.ljust(chunk.offset, b".") + chunk.data
     return kept
 
@@ -69,18 +70,18 @@ def test_the_newest_output_that_a_full_disk_refuses_is_read_and_written_later(
     monkeypatch.setattr(program_log, "FILE_BYTES", 1000)
     monkeypatch.setattr(program_log, "CHUNK_BYTES", 3)
     monkeypatch.setattr(program_log, "MOST_UNWRITTEN_BYTES", bound)
-    append, refusals = program_log._append, [OSError("no space")] * refused
+    append, refusals = log_frames.append, [OSError("no space")] * refused
 
-    def fills_up(path, data):
-        if refusals and data != b"123":
+    def fills_up(path, position, chunk):
+        if refusals and chunk.data != b"123":
             path.touch()
             raise refusals.pop()
-        return append(path, data)
+        return append(path, position, chunk)
 
-    monkeypatch.setattr(program_log, "_append", fills_up)
-    recorder = record(path := tmp_path / "j1.0.log", b"123abcdefghi")
+    monkeypatch.setattr(log_frames, "append", fills_up)
+    recorder = record(path := tmp_path / "j1.0.out", b"123abcdefghi")
     assert all_of(recorder) == expected
-    assert program_log.read_newest(path, 0, 4, recorder.unwritten) == LogChunk(8, b"fghi")
+    assert program_log.read_newest(path, 0, 4, recorder.refused) == LogChunk(8, b"fghi")
     refusals.clear()
     assert recorder.flush() is None and all_of(program_log.Recorder(path)) == expected
 
@@ -88,8 +89,9 @@ def test_the_newest_output_that_a_full_disk_refuses_is_read_and_written_later(
 def test_an_ended_log_is_on_the_disk_with_its_names(tmp_path, monkeypatch):
     synced = []
     monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
-    record(tmp_path / "j1.0.log", bytes(15))
-    assert synced == [f"{tmp_path}/j1.0.log", f"{tmp_path}/j1.0.log.10", str(tmp_path)]
+    record(tmp_path / "j1.0.out", bytes(15))
+    folder, first, last = str(tmp_path), f"{tmp_path}/j1.0.out", f"{tmp_path}/j1.0.out.10"
+    assert synced == [folder, first, last, folder, last]
 
 
 def test_the_controllers_copy_makes_up_for_what_a_power_cut_has_spoilt():
@@ -109,18 +111,47 @@ def test_the_controllers_copy_makes_up_for_what_a_power_cut_has_spoilt():
 
 @pytest.mark.parametrize(("last", "expected"), [(b"j", b"123..cd..hij"), (b"jklmnop", b".....cd..hijklmnop")])
 def test_gaps_delete_no_output_until_enough_has_followed_it(tmp_path, last, expected):
-    recorder = program_log.Recorder(tmp_path / "j1.0.log")
+    recorder = program_log.Recorder(tmp_path / "j1.0.out")
     for chunk in LogChunk(0, b"123"), LogChunk(5, b"cd"), LogChunk(9, b"hi"), LogChunk(11, last):
         recorder.unwritten = chunk
         recorder.flush()
     assert all_of(recorder) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log is synced only when its program ends")
-def test_output_that_has_been_written_would_outlast_a_power_cut(tmp_path, monkeypatch):
-    synced, recorder = [], program_log.Recorder(tmp_path / "j1.0.log")
-    for name in "fsync", "fdatasync":
-        monkeypatch.setattr(os, name, synced.append)
-    recorder.unwritten = LogChunk(0, b"line\n")
-    recorder.flush()
-    assert synced
+def written(path, *pieces):
+    """By a program that is still running."""
+    recorder, offset = program_log.Recorder(path), 0
+    for data in pieces:
+        recorder.unwritten, offset = LogChunk(offset, data), offset + len(data)
+        recorder.flush()
+    return recorder
+
+
+def test_output_that_has_been_shown_would_outlast_a_power_cut(tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.readlink(f"/proc/self/fd/{fd}")))
+    recorder = written(path := tmp_path / "j1.0.out", b"line\n")
+    assert not synced  # No print waits for the disk.
+    assert all_of(recorder) == b"line\n" and synced == [str(path), str(tmp_path)]
+
+
+def test_any_offset_of_a_long_log_is_found_and_the_file_shows_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(program_log, "FILE_BYTES", 2**25)
+    draws = random.Random(0)
+    pieces = [b"secret" + draws.randbytes(draws.choice([0, 30, 3000, 40_000])) for _ in range(200)]
+    whole, path = b"".join(pieces), written(tmp_path / "j1.0.out", *pieces).path
+    for offset in 0, *draws.sample(range(len(whole)), 30), len(whole):
+        assert program_log.read(path, offset) == LogChunk(offset, whole[offset:][: program_log.CHUNK_BYTES])
+    assert b"secret" not in path.read_bytes()
+
+
+@pytest.mark.parametrize("filler", [b"", b"\0"], ids=["cut short", "zeros"])
+def test_a_log_that_is_cut_anywhere_gives_a_start_of_its_output_and_says_so(tmp_path, filler):
+    (recorder := written(path := tmp_path / "j1.0.out", b"one\n", b"two")).finish()
+    assert not program_log.cut_line(path, 7).data
+    whole, seen = path.read_bytes(), set()
+    for size in range(len(whole) - 4):
+        path.write_bytes(whole[:size] + filler * (len(whole) - size))
+        kept = all_of(recorder)
+        seen.add(kept + program_log.cut_line(path, len(kept)).data)
+    assert seen == {start + program_log.CUT_LINE for start in (b"", b"one\n", b"one\ntwo\n")}

@@ -29,7 +29,7 @@ SPILLS = """
 from drumline.storage import spill_files
 spill_files.before_writing.append(guard.allow_folder)
 guard.keep_pace()
-spill_files.write("spill/b", 1, 0, [memoryview(b"x")])
+spill_files.write("spill/b", b"key", 0, [memoryview(b"x")])
 """
 HARMLESS = """
 open("out/log").read(), open(os.devnull, "w"), os.makedirs("out", exist_ok=True)

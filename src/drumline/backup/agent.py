@@ -3,11 +3,9 @@
 import asyncio
 import contextlib
 import logging
-import os
-import tempfile
 from collections.abc import Callable
 from functools import partial
-from typing import IO, TypeVar, TypeVarTuple
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 
@@ -179,24 +177,27 @@ class Agent:
         return stored
 
     async def _restore(self, backup: Backup, order: messages.RestoreCopy) -> messages.CopyRestored:
-        with tempfile.TemporaryFile(dir=self._config.dir) as file:
-            stored = await self._read(backup, order.folder, file.write)
-            file.flush()
+        with contextlib.closing(encryption.ScratchFile(self._config.dir)) as file:
+            stored = await self._read(backup, order.folder, file.append)
             extents, end = {}, 0
             for digest, size in stored.history, *stored.parts:
                 extents[digest] = range(end, end := end + size)
-            history = msgspec.msgpack.decode(os.pread(file.fileno(), stored.history[1], 0), type=RunHistory)
+            history = msgspec.msgpack.decode(file.read(0, stored.history[1]), type=RunHistory)
             holders, *volumes = await self._hand_to_nodes(stored, file, extents, order.nodes)
         assert stored.run.artifact
         return messages.CopyRestored(stored.run.artifact, holders, history, volumes)
 
     async def _hand_to_nodes(
-        self, stored: StoredRun, file: IO[bytes], extents: dict[str, range], nodes: list[NodeInfo]
+        self,
+        stored: StoredRun,
+        file: encryption.ScratchFile,
+        extents: dict[str, range],
+        nodes: list[NodeInfo],
     ) -> list[list[str]]:
         def read(_: Connection, request: ReadOffered) -> bytes:
             self._leader.notify(BackupProgress())
             span = extents[request.digest][request.offset :][: request.length]
-            return os.pread(file.fileno(), len(span), span.start)
+            return bytes(file.read(span.start, span.start + len(span)))
 
         assert stored.run.artifact
         routes, parts = Routes(), [ArtifactPart(*part) for part in stored.parts]

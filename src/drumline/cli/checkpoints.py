@@ -15,6 +15,8 @@ from drumline.cli.output import print_json, print_table, printable
 from drumline.cli.status import holders_of
 from drumline.durable import sync
 from drumline.errors import Error
+from drumline.launch.discovery import known_tokens
+from drumline.launch.folder import ClusterFolder
 from drumline.protocol.backup_messages import AwaitRemoval, RestoreRun
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GangStatus, GetStatus
@@ -98,13 +100,15 @@ def salvage(
     run: Annotated[str | None, Option(metavar="ID", help="The run to export.")] = None,
     to: Annotated[Path | None, Option(metavar="FILE", help="Where to export it, as `export` does.")] = None,
     overwrite: Overwrite = False,
+    dir: Dir = None,
 ) -> None:
     """List the saved checkpoints in nodes' folders, or export one, with no controller."""
     from drumline.training.checkpoints.salvage import saved_in, state_of, tables_of
 
     if (run is None) != (to is None):
         raise Error("--run and --to go together")
-    found = saved_in(folders)
+    homes = [dir, *(folder.absolute().parent.parent for folder in folders)]
+    found = saved_in(folders, [token for home in homes for token in known_tokens(ClusterFolder(home))])
     if run is None or to is None:
         rows = [(c.artifact.owner, c.artifact.step, c.artifact.final, str(c.path.parents[1])) for c in found]
         return print_table(["run", "step", "final", "folder"], rows)

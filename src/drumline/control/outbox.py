@@ -7,6 +7,7 @@ from typing import Any
 
 from drumline.control.effects import Effect, Notify, Refuse, Reply, RequestId, Write
 from drumline.control.records.interface import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
+from drumline.control.records.sealed import ADDED_BYTES
 from drumline.control.schema import ClusterRecord, Record, dump
 from drumline.errors import Error
 from drumline.rpc.frames import Request
@@ -60,7 +61,7 @@ class Outbox:
             self.when_durable(skip)
 
     def store(self, key: str, value: bytes | None) -> None:
-        size = len(key) + len(value or b"")
+        size = len(key) + len(value or b"") + ADDED_BYTES
         batches = self._batches
         if (
             len(batches) <= self._writing

@@ -18,12 +18,13 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec.structs import replace
 
-from drumline import linux
+from drumline import encryption, linux
 from drumline.control import effects
 from drumline.control.config import ControllerConfig
 from drumline.control.controller import TICK_S, Controller
 from drumline.control.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
+from drumline.control.records.sealed import opened, sealed
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import (
     backup_messages,
@@ -85,7 +86,7 @@ class ControllerServer:
     """
 
     def __init__(self, config: ControllerConfig, records: Records) -> None:
-        self._config, self._records = config, records
+        self._config, self._records, self._tokens = config, records, encryption.tokens()
         self._peers: WeakKeyDictionary[Connection, int] = WeakKeyDictionary()
         self._peer_numbers = itertools.count(1)
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
@@ -125,7 +126,7 @@ class ControllerServer:
         self._feed(effects.Received(effects.RequestId(peer, call_id), request))
 
     async def _lead(self, term: Term) -> None:
-        stored, lone = await term.load(), not self._config.peers
+        stored, lone = opened(await term.load(), self._tokens), not self._config.peers
         nonce = secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
@@ -163,7 +164,7 @@ class ControllerServer:
 
     async def _write(self, term: Term) -> None:
         while write := await self._writes.get():
-            self._feed(effects.Written(await term.write(write.changes)))
+            self._feed(effects.Written(await term.write(sealed(write.changes, self._tokens[0]))))
 
     def _controllers(self) -> list[ControllerStatus]:
         return [

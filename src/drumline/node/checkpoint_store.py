@@ -20,6 +20,7 @@ from pathlib import Path
 
 import xxhash
 
+from drumline import encryption
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import CountedWork
 from drumline.node.repair import COPY_SILENCE_S, Repair
@@ -74,7 +75,7 @@ class CheckpointStore:
         report_lost: Callable[[Artifact], None],
         report_found: Callable[[Artifact], None],
     ) -> None:
-        self._folder, self._pool = folder, pool
+        self._folder, self._pool, self._tokens = folder, pool, encryption.tokens()
         self._read_object, self._report_lost, self._report_found = read_object, report_lost, report_found
         self._held: dict[Artifact, _HeldArtifact] = {}
         self._doubted: dict[Artifact, _HeldArtifact] = {}
@@ -106,7 +107,7 @@ class CheckpointStore:
 
     def load(self) -> None:
         # On the loop: nothing else runs yet, and an idle node needs no thread.
-        found = files.scan(self._folder)
+        found = files.scan(self._folder, self._tokens)
         if found.leftovers:
             log.warning("removing %d unfinished files from %s", len(found.leftovers), self._folder)
             files.remove(found.leftovers)
@@ -221,7 +222,9 @@ class CheckpointStore:
     async def _recheck(self) -> None:
         for path, revision in list(self._unknown.items()):
             async with self._naming:
-                if path in self._unknown and (layout := await off_loop(files.read_layout, path)):
+                if path in self._unknown and (
+                    layout := await off_loop(files.read_layout, path, self._tokens)
+                ):
                     del self._unknown[path]
                     self._identified.pop(layout.artifact, None)
                     self._doubted[layout.artifact] = _HeldArtifact(layout, revision)
@@ -292,7 +295,7 @@ class CheckpointStore:
                 return
         if manifest.artifact.root not in manifest.sizes:
             raise Error(f"the parts of {manifest.artifact.owner} do not include its root")
-        layout = files.lay_out(self._folder, manifest)
+        layout = files.lay_out(self._folder, manifest, self._tokens[0])
         drafts: dict[Path, Path] = {}  # By final name.
         async with self._naming:  # A deletion that is under way must not take a part that is then reused.
             self._users.update(layout.files)
@@ -320,7 +323,7 @@ class CheckpointStore:
     ) -> None:
         async def write_part(digest: str) -> None:
             extent = layout.parts[digest]
-            candidates = itertools.chain(self._older_copies(digest), sources[digest])
+            candidates = itertools.chain(self._older_copies(digest, extent.path), sources[digest])
             await _write_checked(extent._replace(path=drafts[extent.path]), digest, candidates)
 
         drafts[layout.path] = self._new_draft()
@@ -339,11 +342,11 @@ class CheckpointStore:
     def _new_draft(self) -> Path:
         return self._folder / f"{next(self._draft_numbers)}.draft"
 
-    def _older_copies(self, digest: str) -> list[Source]:
-        """The copies of a small part in other artifacts. A large part's file is shared instead."""
+    def _older_copies(self, digest: str, path: Path) -> list[Source]:
+        """A part's copies in other files. A large one has those only from before a change of key."""
         layouts = (held.layout for held in self._held.values())
         extents = (layout.parts[digest] for layout in layouts if digest in layout.parts)
-        return [partial(_from_disk, extent) for extent in extents if extent.size < files.PACKED_PART_BYTES]
+        return [partial(_from_disk, extent) for extent in extents if extent.path != path]
 
     async def _from_store(self, address: str, name: str, size: int) -> AsyncIterator[memoryview]:
         buffer = memoryview(bytearray(min(size, CHUNK_BYTES)))
@@ -376,7 +379,8 @@ async def _given(data: bytes) -> AsyncIterator[bytes]:
 
 async def _from_disk(extent: PartExtent) -> AsyncIterator[bytes]:
     try:
-        yield await off_loop(files.read, extent, 0, extent.size)
+        for offset in range(0, extent.size, CHUNK_BYTES):
+            yield await off_loop(files.read, extent, offset, CHUNK_BYTES)
     except OSError as error:
         raise DataLostError(str(error)) from None
 
@@ -385,13 +389,16 @@ async def _write_checked(target: PartExtent, digest: str, sources: Iterable[Sour
     """Fill `target` from the first source whose bytes match the digest."""
     problem = "it is not held, and came with no source"
     for source in sources:
-        hasher, written = xxhash.xxh3_128(), 0
+        hasher, written, rest = xxhash.xxh3_128(), 0, b""  # The rest waits until it fills a sealed chunk.
         try:
             async for chunk in source():
                 if written + len(chunk) > target.size:
                     raise DataLostError("it is longer than stated")
-                await off_loop(_hash_and_write, hasher, target.path, target.offset + written, chunk)
+                start, data = written - len(rest), memoryview(rest + chunk if rest else chunk)
                 written += len(chunk)
+                whole = len(data) - (written % encryption.CHUNK_BYTES if written < target.size else 0)
+                await off_loop(_hash_and_write, hasher, target, start, data[:whole])
+                rest = bytes(data[whole:])
         except Error as error:
             problem = str(error)
             continue
@@ -401,6 +408,8 @@ async def _write_checked(target: PartExtent, digest: str, sources: Iterable[Sour
     raise DataLostError(f"part {digest} cannot be stored: {problem}")
 
 
-def _hash_and_write(hasher: xxhash.xxh3_128, path: Path, offset: int, chunk: bytes | memoryview) -> None:
+def _hash_and_write(
+    hasher: xxhash.xxh3_128, target: PartExtent, offset: int, chunk: bytes | memoryview
+) -> None:
     hasher.update(chunk)
-    files.write(path, offset, chunk)
+    files.write_part(target, offset, chunk)

@@ -43,6 +43,7 @@ AHEAD_MODULES = (
     "drumline.training.member.actor",
     "drumline.data.block_stream",
     "numpy.ma",
+    "cryptography.hazmat.primitives.ciphers.aead",
 )
 IDLE_S = 0.05
 MAX_MESSAGE_BYTES = 2**16

@@ -136,6 +136,7 @@ class LostSource(Request[bool], id=618):
 class Arena(Struct):
     path: str  # Opens the arena on the node's host...
     label: str  # ...if the link's target holds this.
+    spill_key: bytes
 
 
 class Place(Struct, array_like=True):

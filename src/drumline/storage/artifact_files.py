@@ -4,24 +4,27 @@ import contextlib
 import errno
 import os
 import struct
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
+from drumline import encryption
 from drumline.durable import make_folder, sync
 from drumline.errors import Error
 from drumline.protocol.types import Artifact
 from drumline.storage.artifact_client import digest_of
 
 CHECKPOINT_FOLDER = "vault"  # Stored: the folders of every release have this name.
-FORMAT = 1
+FORMAT, PLAIN_FORMAT = 2, 1
 PACKED_PART_BYTES = 256 * 2**10  # Smaller parts lie in the artifact's own file, and share its fsync.
 HASH_CHUNK_BYTES = 2**18
+_MOST_READ_BYTES = 2**30  # One system call gives less than 2 GiB.
 _HEADER = struct.Struct("<8sII32s")  # Magic, format, the manifest's length, and a digest of those two.
 _MAGIC = b"DRUMBNDL"
+_MANIFEST = "manifest"
 
 
 class PartExtent(NamedTuple):
@@ -30,6 +33,7 @@ class PartExtent(NamedTuple):
     path: Path
     offset: int
     size: int
+    key: bytes | None = None  # Its own, unless it is plain.
 
 
 class ArtifactManifest(msgspec.Struct, rename={"artifact": "bundle"}):  # As it is stored.
@@ -71,27 +75,53 @@ def label_of(bundle: Path) -> Path:
     return bundle.with_suffix(".label")
 
 
-def _seal(version: int, manifest: bytes) -> bytes:
+def _header(version: int, manifest: bytes) -> bytes:
     return _HEADER.pack(_MAGIC, version, len(manifest), digest_of(b"%d" % version + manifest).encode())
 
 
-def lay_out(folder: Path, manifest: ArtifactManifest) -> ArtifactLayout:
-    encoded = msgspec.json.encode(manifest)
-    header = _seal(FORMAT, encoded) + encoded
+def lay_out(folder: Path, manifest: ArtifactManifest, token: bytes) -> ArtifactLayout:
+    sealed = encryption.seal(encoded := msgspec.json.encode(manifest), token, _MANIFEST)
+    return _layout(folder, _header(FORMAT, sealed) + sealed, encoded, token)
+
+
+def _layout(folder: Path, header: bytes, encoded: bytes, token: bytes | None) -> ArtifactLayout:
+    """Without a token, of the plain format."""
+    manifest = msgspec.json.decode(encoded, type=ArtifactManifest)
     path = folder / f"{digest_of(msgspec.json.encode(manifest.artifact))}.bundle"
     parts, end = {}, len(header)
     for digest, size in manifest.sizes.items():
+        key = None if token is None else encryption.derive(token, f"part {digest}".encode())
         if size < PACKED_PART_BYTES:
-            parts[digest], end = PartExtent(path, end, size), end + size
+            parts[digest] = PartExtent(path, end, size, key)
+            end += encryption.stored_size(size) if key else size
         else:
-            parts[digest] = PartExtent(folder / f"{bytes.fromhex(digest).hex()}.part", 0, size)
+            name = encryption.derive(key, b"name")[:16] if key else bytes.fromhex(digest)
+            parts[digest] = PartExtent(folder / f"{name.hex()}.part", 0, size, key)
     return ArtifactLayout(manifest.artifact, path, header, parts)
 
 
 def read(extent: PartExtent, offset: int, length: int) -> bytes:
     with extent.path.open("rb") as file:
-        file.seek(extent.offset + offset)
-        return file.read(max(0, min(length, extent.size - offset)))
+        starts = range(offset, min(offset + length, extent.size), _MOST_READ_BYTES)
+        return b"".join(
+            _read(file.fileno(), extent, at, min(_MOST_READ_BYTES, offset + length - at)) for at in starts
+        )
+
+
+def _read(fd: int, extent: PartExtent, offset: int, length: int) -> bytes | bytearray:
+    length = max(0, min(length, extent.size - offset))
+    if not (extent.key and length):
+        return os.pread(fd, length, extent.offset + offset)
+    data = bytearray(length)
+    encryption.Chunks(fd, extent.key, "", extent.offset).read_into(extent.size, offset, memoryview(data))
+    return data
+
+
+def write_part(extent: PartExtent, offset: int, data: bytes | memoryview) -> None:
+    """Whole chunks of it, or its last bytes."""
+    assert extent.key
+    with open(os.open(extent.path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+        encryption.Chunks(file.fileno(), extent.key, "", extent.offset).write(offset, [memoryview(data)])
 
 
 def write(path: Path, offset: int, data: bytes | memoryview) -> None:
@@ -103,9 +133,8 @@ def write(path: Path, offset: int, data: bytes | memoryview) -> None:
 def matches(extent: PartExtent, digest: str) -> bool:
     hasher = xxhash.xxh3_128()
     with _damage_suppressed(), extent.path.open("rb") as file:
-        file.seek(extent.offset)
         for offset in range(0, extent.size, HASH_CHUNK_BYTES):
-            hasher.update(file.read(min(HASH_CHUNK_BYTES, extent.size - offset)))
+            hasher.update(_read(file.fileno(), extent, offset, HASH_CHUNK_BYTES))
         return hasher.hexdigest() == digest
     return False
 
@@ -170,21 +199,27 @@ def remove(paths: Iterable[Path]) -> None:
             path.unlink()
 
 
-def read_layout(path: Path) -> ArtifactLayout | None:
+def read_layout(path: Path, tokens: Sequence[bytes]) -> ArtifactLayout | None:
     with _damage_suppressed(), path.open("rb") as file:
         if len(header := file.read(_HEADER.size)) < _HEADER.size:
             return None
         _, version, length, _ = _HEADER.unpack(header)
         manifest = file.read(min(length, path.stat().st_size))
-        if header != _seal(version, manifest):
+        if header != _header(version, manifest):
             return None
+        if version == PLAIN_FORMAT:
+            return _layout(path.parent, header + manifest, manifest, None)
         if version != FORMAT:
             raise Error(f"{path} has format {version}, and this version of Drumline reads {FORMAT}")
-        return lay_out(path.parent, msgspec.json.decode(manifest, type=ArtifactManifest))
+        for token in tokens:
+            if opened := encryption.unseal(manifest, [token], _MANIFEST):
+                return _layout(path.parent, header + manifest, opened, token)
+        # It matches its digest, so it is not damaged, and must not be replaced or given up.
+        raise Error(f"{path} is sealed under another token. {encryption.GIVE_OLD_TOKEN}")
     return None
 
 
-def scan(folder: Path) -> Scan:
+def scan(folder: Path, tokens: Sequence[bytes]) -> Scan:
     make_folder(folder)
     files = set(folder.iterdir())
     revisions: dict[str, int] = {}
@@ -195,7 +230,7 @@ def scan(folder: Path) -> Scan:
     found = Scan([], [], {}, [])
     for path in sorted(path for path in files if path.suffix == ".bundle"):
         revision = revisions.get(path.stem)
-        if layout := read_layout(path):
+        if layout := read_layout(path, tokens):
             (found.intact if is_intact(layout) else found.doubted).append(ScannedArtifact(layout, revision))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
         else:

@@ -12,6 +12,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
+from drumline.encryption import in_chunks
 from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol import store_messages as m
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
@@ -285,7 +286,7 @@ class Store(ObjectReader):
         """Return False if the disk refuses."""
         pins = self._pins
         if pins.arena_fd is None:
-            chunks = spill_files.in_chunks(views, REMOTE_CHUNK_BYTES)
+            chunks = in_chunks(views, REMOTE_CHUNK_BYTES)
             return all(
                 self._call(m.WritePlace(pins.client, place.handle, index * REMOTE_CHUNK_BYTES, bytes(chunk)))
                 for index, chunk in enumerate(chunks if views else [b""])
@@ -294,7 +295,7 @@ class Store(ObjectReader):
             spill_files.write_all(pins.arena_fd, place.offset, views)
             return True
         try:
-            spill_files.write(place.file, place.size, 0, views)
+            spill_files.write(place.file, pins.spill_key, 0, views)
         except OSError:
             return False
         return True
@@ -348,7 +349,7 @@ class Store(ObjectReader):
         if pins.arena_fd is not None and place.file is not None:
             # If this read fails, the node tries, and discards the object if it fails too.
             with contextlib.suppress(OSError):
-                spill_files.read_into(place.file, place.size, offset, data)
+                spill_files.read_into(place.file, pins.spill_key, place.size, offset, data)
                 return data.toreadonly()
         for at in range(0, length, REMOTE_CHUNK_BYTES):
             part = data[at : at + REMOTE_CHUNK_BYTES]

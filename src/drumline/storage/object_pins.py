@@ -82,7 +82,7 @@ class Pins:
         channel.sock.settimeout(OPEN_TIMEOUT_S)
         if self._label is None:
             self._map(arena := channel.call(m.FindArena()))
-            self._label = arena.label
+            self._label, self.spill_key = arena.label, arena.spill_key
         pinned = channel.call(m.OpenStore(self._caller, self.client, self._label, self.arena_fd is not None))
         channel.sock.settimeout(None)
         self._channel, self._label = channel, ""

@@ -27,12 +27,12 @@ def slow(start_node, monkeypatch):  # noqa: F811
     disk = SimpleNamespace(holder=holder, free=threading.Event(), held_from=0, offsets=[])
     disk.range = lambda offset, length: Range(holder.store.address, "j1/g/0", offset, length)
 
-    def held(path, size, offset, target):
+    def held(path, key, size, offset, target):
         if str(holder.dir) in path:
             disk.offsets.append(offset)
             if offset >= disk.held_from:
                 disk.free.wait()
-        read_into(path, size, offset, target)
+        read_into(path, key, size, offset, target)
 
     monkeypatch.setattr(spill_files, "read_into", held)
     monkeypatch.setattr(sender, "QUEUED_EVERY_S", 0.02)

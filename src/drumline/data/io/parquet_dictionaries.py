@@ -215,7 +215,7 @@ class _Dictionary:
         order = np.argsort(windows, kind="stable")
         by_window = np.split(indices[order], np.cumsum(np.bincount(windows))[:-1])
         found = [
-            self._file.take(number, _as_arrow(own - self._firsts[number]))[0]
+            self._file.read(number).take(_as_arrow(own - self._firsts[number]))[0]
             for number, own in enumerate(by_window)
             if len(own)
         ]

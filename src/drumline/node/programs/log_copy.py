@@ -26,9 +26,7 @@ async def keep_copying(
     while True:
         is_whole, pause_s = recorded.done(), PAUSE_S
         with contextlib.suppress(Error, OSError):  # The next turn tries again.
-            chunk = await disk.off_loop(
-                program_log.read_newest, log.path, offset, BYTES_AT_ONCE, log.unwritten
-            )
+            chunk = await disk.off_loop(program_log.read_newest, log.path, offset, BYTES_AT_ONCE, log.refused)
             if chunk.data:
                 await send(NoteOutput(caller, chunk))
                 offset = chunk.offset + len(chunk.data)

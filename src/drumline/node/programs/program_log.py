@@ -2,6 +2,7 @@
 
 A new file begins after `FILE_BYTES` or a gap, and an old one goes once more than that has followed it.
 The first has the log's name, and each later one adds its starting offset.
+Readers sync what they show, so that no print waits for the disk.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ from collections import deque
 from pathlib import Path
 
 from drumline import durable
+from drumline.node.programs import log_frames
 from drumline.protocol.node_messages import LogChunk
 
 log = logging.getLogger(__name__)
@@ -21,12 +23,14 @@ CHUNK_BYTES = 2**20
 MOST_UNWRITTEN_BYTES, RETRY_S = 4 * 2**20, 0.25
 ENDED_FILES_KEPT = 200
 ENDED_BYTES_KEPT = 2**30
+SUFFIX, PLAIN_SUFFIX = ".out", ".log"  # The second is of 0.7.0 and earlier.
+CUT_LINE = b"drumline: its node stopped while this attempt ran, so its last output may be missing\n"
 _NOTHING = LogChunk(0, b"")
 
 
 def begin(path: Path, in_use: set[Path]) -> None:
     """Make an empty log, and delete the oldest of those that have ended."""
-    path.parent.mkdir(exist_ok=True)
+    durable.make_folder(path.parent)
     with contextlib.suppress(FileNotFoundError):  # Another program's start is trimming them too.
         ended = [file for file in path.parent.iterdir() if in_use.isdisjoint({file, file.with_suffix("")})]
         newer_bytes = 0
@@ -35,9 +39,19 @@ def begin(path: Path, in_use: set[Path]) -> None:
                 old.unlink()
             else:
                 newer_bytes += old.stat().st_size
+    _empty(path)
+
+
+def _empty(path: Path) -> None:
     for start in _starts(path):
         _file(path, start).unlink(missing_ok=True)
-    path.write_bytes(b"")
+    path.touch(0o600)
+
+
+def write_whole(path: Path, data: bytes) -> None:
+    _empty(path)
+    (recorder := Recorder(path)).unwritten = LogChunk(0, data)
+    recorder.finish()
 
 
 class Recorder:
@@ -47,9 +61,13 @@ class Recorder:
         self.path, self._file_start, self._file_end = path, 0, 0
         self._older: deque[range] = deque()  # The offsets in each earlier file.
         self.unwritten = _NOTHING  # Replaced as a whole, so any thread may read it.
+        self.refused = _NOTHING  # The same, once the disk has refused it.
+        self._position = 0  # Of the next frame, in the newest file.
+        self.is_finished = False
 
     def record(self, pipe: int) -> None:
         """Copy the pipe until it ends, and close it. A full disk never holds the program up."""
+        _sync(self.path.parent)  # A log that a power cut has emptied still says so.
         with open(pipe, "rb", buffering=0) as source:
             (poller := select.poll()).register(source, select.POLLIN)
             while True:
@@ -59,11 +77,22 @@ class Recorder:
                     longer = LogChunk(self.unwritten.offset, self.unwritten.data + data)
                     self.unwritten = _from(longer, _end_of(longer) - MOST_UNWRITTEN_BYTES)
                 self.flush()
-        if error := self.flush():
+        if error := self.finish():
             log.warning("the last output of %s is only in memory: %s", self.path, error)
-        with contextlib.suppress(OSError):  # Before the program's end is told.
-            for each in *(_file(self.path, start) for start in sorted(_starts(self.path))), self.path.parent:
-                durable.sync(each)
+
+    def finish(self) -> OSError | None:
+        """Note the log's end, once all before it is durable. That comes before the program's end is told."""
+        if error := self.flush():
+            return error
+        try:
+            newest = _file(self.path, self._file_start)
+            _sync(*(_file(self.path, each.start) for each in self._older), newest, self.path.parent)
+            log_frames.append(newest, self._position, LogChunk(self._file_end, b""))
+        except OSError as error:
+            return error
+        _sync(newest)
+        self.is_finished = True
+        return None
 
     def flush(self) -> OSError | None:
         try:
@@ -72,10 +101,14 @@ class Recorder:
                     self._begin_file(rest.offset)
                 data = rest.data[: self._file_start + FILE_BYTES - rest.offset]
                 self._trim(self._file_end - self._file_start + len(data))
-                self._file_end += _append(_file(self.path, self._file_start), data)
+                file, chunk = _file(self.path, self._file_start), LogChunk(rest.offset, data)
+                self._position, count = log_frames.append(file, self._position, chunk)
+                self._file_end += count
                 self.unwritten = _from(rest, self._file_end)
         except OSError as error:
+            self.refused = self.unwritten
             return error
+        self.refused = _NOTHING
         return None
 
     def _begin_file(self, offset: int) -> None:
@@ -84,6 +117,7 @@ class Recorder:
         else:
             self._older.append(range(self._file_start, self._file_end))
         self._file_start = self._file_end = offset
+        self._position = 0
 
     def _trim(self, newest_bytes: int) -> None:
         while (older := self._older) and sum(map(len, older)) - len(older[0]) + newest_bytes > FILE_BYTES:
@@ -102,10 +136,7 @@ def read(path: Path, offset: int, unwritten: LogChunk = _NOTHING) -> LogChunk:
 
 def read_newest(path: Path, offset: int, limit_bytes: int, unwritten: LogChunk = _NOTHING) -> LogChunk:
     """All from `offset` on, or the end of that."""
-    if unwritten.data:
-        end = _end_of(unwritten)
-    else:
-        end = (last := max(_starts(path), default=0)) + _file(path, last).stat().st_size
+    end = _end_of(unwritten if unwritten.data else _last_frame(path) or _NOTHING)
     chunk = read(path, max(offset, end - limit_bytes), unwritten)
     while len(chunk.data) < limit_bytes:
         if not (rest := read(path, _end_of(chunk), unwritten)).data or rest.offset != _end_of(chunk):
@@ -114,14 +145,37 @@ def read_newest(path: Path, offset: int, limit_bytes: int, unwritten: LogChunk =
     return LogChunk(chunk.offset, chunk.data[:limit_bytes])
 
 
+def cut_line(path: Path, offset: int) -> LogChunk:
+    """For a log that nobody writes: from `offset` on, the line that follows it if its end is not noted."""
+    if not _starts(path) or ((last := _last_frame(path)) and not last.data):
+        return LogChunk(offset, b"")
+    newline = b"\n" if last and not last.data.endswith(b"\n") else b""
+    return _from(LogChunk(_end_of(last or _NOTHING), newline + CUT_LINE), offset)
+
+
+def _last_frame(path: Path) -> LogChunk | None:
+    for start in sorted(_starts(path), reverse=True):
+        with (name := _file(path, start)).open("rb") as file:
+            if last := log_frames.Frames(name, file.fileno()).last():
+                return last
+    return None
+
+
 def _read_files(path: Path, offset: int) -> LogChunk:
+    if is_plain := not _starts(path):
+        path = path.with_suffix(PLAIN_SUFFIX)
     while True:
         with contextlib.suppress(FileNotFoundError):  # Its writer may have just deleted it.
             for start in sorted(_starts(path)):
-                with _file(path, start).open("rb") as file:
-                    file.seek((first := max(offset, start)) - start)
-                    if data := file.read(CHUNK_BYTES):
-                        return LogChunk(first, data)
+                with (name := _file(path, start)).open("rb") as file:
+                    if is_plain:
+                        first = max(offset, start)
+                        chunk = LogChunk(first, os.pread(file.fileno(), CHUNK_BYTES, first - start))
+                    else:
+                        chunk = log_frames.Frames(name, file.fileno()).read(offset, CHUNK_BYTES)
+                if chunk.data:
+                    _sync(name, path.parent)
+                    return chunk
             return LogChunk(offset, b"")
 
 
@@ -133,9 +187,10 @@ def _from(chunk: LogChunk, offset: int) -> LogChunk:
     return chunk if offset <= chunk.offset else LogChunk(offset, chunk.data[offset - chunk.offset :])
 
 
-def _append(path: Path, data: bytes) -> int:
-    with path.open("ab", buffering=0) as file:
-        return file.write(data)
+def _sync(*paths: Path) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):  # Output is still shown from a disk that is full or failing.
+            durable.sync(path)
 
 
 def _file(path: Path, start: int) -> Path:

@@ -77,7 +77,9 @@ class StoreService:
         return self._space.budget.unwritten
 
     def add_routes(self, routes: Routes) -> None:
-        routes.add(m.FindArena, lambda *_: m.Arena(self._space.arena_path, self._space.label))
+        routes.add(
+            m.FindArena, lambda *_: m.Arena(self._space.arena_path, self._space.label, self._space.spill_key)
+        )
         routes.add(m.OpenStore, self._clients.open)
         routes.add(m.Reserve, self._reserve)
         routes.add(m.Seal, self._seal)

@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from drumline import linux
+from drumline import encryption, linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.node.store.lanes import DiskLane, Lane, Read
@@ -49,6 +49,7 @@ class Space:
         shutil.rmtree(folder, ignore_errors=True)
         with contextlib.suppress(OSError):  # On a full disk, the first spill that finds room makes it.
             folder.mkdir(parents=True, mode=0o700)
+        self.spill_key = encryption.new_key()
         # An anonymous file cannot be left behind, however the node ends.
         self.label = f"drumline-{os.urandom(8).hex()}"
         self._fd = linux.memfd_create(self.label)
@@ -127,7 +128,7 @@ class Space:
             target[:] = self.in_arena(extent, offset, len(target))
             return
         try:
-            spill_files.read_into(self.file_of(extent), extent.size, offset, target)
+            spill_files.read_into(self.file_of(extent), self.spill_key, extent.size, offset, target)
         except OSError as error:
             if spill_files.is_damage(error):
                 self._loop.call_soon_threadsafe(self._on_damage, extent)
@@ -148,12 +149,12 @@ class Space:
             assert offset + len(data) <= extent.size
             spill_files.write_all(self._fd, extent.offset + offset, [memoryview(data)])
             return
-        spill_files.write(self.file_of(extent), extent.size, offset, [memoryview(data)])
+        spill_files.write(self.file_of(extent), self.spill_key, offset, [memoryview(data)])
 
     def is_whole(self, spilled: Extent) -> bool:
         """May wait for the disk."""
         try:
-            return os.stat(self.file_of(spilled)).st_size >= spilled.size
+            return os.stat(self.file_of(spilled)).st_size >= encryption.stored_size(spilled.size)
         except OSError:
             return False
 
@@ -175,7 +176,7 @@ class Space:
         return await self._loop.run_in_executor(self._disk, work)
 
     async def _fill_file(self, extent: Extent, fetch: Fetch, on_full: Callable[[int], None]) -> None:
-        """By way of memory, so that the checksums are of bytes that have never been on the disk."""
+        """By way of memory, since only sealed bytes go to the disk."""
         staging = memoryview(bytearray(min(extent.size, STAGING_BYTES)))
         for offset in range(0, max(extent.size, 1), STAGING_BYTES):
             await fetch(offset, part := staging[: extent.size - offset])
@@ -208,7 +209,9 @@ class Space:
 
     def _write_out(self, extent: Extent) -> bool:
         try:
-            spill_files.write(self.file_of(extent), extent.size, 0, [self.in_arena(extent, 0, extent.size)])
+            spill_files.write(
+                self.file_of(extent), self.spill_key, 0, [self.in_arena(extent, 0, extent.size)]
+            )
         except OSError:
             self._unlink(extent)
             return False
@@ -223,7 +226,7 @@ class Space:
         """A disk with free space may still refuse writes, so this tries one."""
         probe = Extent(next(self._ids), 1, None)
         try:
-            spill_files.write(self.file_of(probe), 1, 0, [memoryview(b"0")])
+            spill_files.write(self.file_of(probe), self.spill_key, 0, [memoryview(b"0")])
             return shutil.disk_usage(self.folder).free >= size
         except OSError:
             return False

@@ -1,6 +1,6 @@
 """Reading saved checkpoints straight from nodes' folders, which it leaves as they are."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,14 +14,14 @@ from drumline.training.checkpoints.reader import whole_tables
 from drumline.training.tables.saved import saved_table
 
 
-def saved_in(folders: Iterable[Path]) -> list[ArtifactLayout]:
+def saved_in(folders: Iterable[Path], tokens: Sequence[bytes]) -> list[ArtifactLayout]:
     """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
     copies: list[ArtifactLayout] = []
     parts: dict[Artifact, dict[str, PartExtent]] = {}
     for folder in folders:
         if not (checkpoints := folder / CHECKPOINT_FOLDER).is_dir():
             raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
-        found = artifact_files.scan(checkpoints).intact
+        found = artifact_files.scan(checkpoints, tokens).intact
         copies += [copy for copy, revision in found if revision is not None and copy.artifact.owner[0] == "r"]
         parts |= {copy.artifact: copy.parts for copy, _ in found}
     copies = [copy for copy in copies if copy.artifact.owner == copy.artifact.run]
