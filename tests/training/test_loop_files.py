@@ -20,6 +20,7 @@ import drumline as dl
 from drumline import seccomp
 from drumline.training.driver.file_notes import FileNotes
 from drumline.training.member.files.judge import Judge
+from tests.support.seccomp import WITHOUT_SECCOMP
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -158,18 +159,15 @@ def test_what_is_unchecked_is_left_alone(tmp_path):
 
 
 def test_without_seccomp_a_run_is_refused_unless_it_need_not_repeat(make_cluster):
-    cluster = make_cluster(up=False)
-    refusing = (
-        "from drumline import seccomp\ndef load(rules): raise OSError('no seccomp')\nseccomp._load = load"
-    )
-    cluster.env |= {"PYTHONPATH": str(cluster.write(refusing, "hook/sitecustomize.py").parent)}
+    cluster, sandbox = make_cluster(up=False), [sys.executable, "-c", WITHOUT_SECCOMP]
+    cluster.start_cli("up", "--nodes=1", "--slots=1", "--memory=128MB", prefix=sandbox).wait()
     program = """
     import pytest, drumline as dl
     with pytest.raises(dl.GangFailedError, match="Linux 5.7 with seccomp.*deterministic=False"):
         dl.train(lambda gang: 1, workers=1)
     assert dl.train(lambda gang: 1, workers=1, deterministic=False).values == [1]
     """
-    cluster.up(nodes=1, slots=1).cli("submit", cluster.write(program))
+    cluster.run(cluster.write(program))
 
 
 def once_for(make):

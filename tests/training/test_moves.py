@@ -3,12 +3,11 @@
 import contextlib
 import json
 import socket
-import sys
 
 import pytest
 
 from tests.faults.hosts import Hosts
-from tests.support.seccomp import WITHOUT_SECCOMP, skip_without_file_guard
+from tests.support.seccomp import skip_without_file_guard
 from tests.support.throttle import throttled
 from tests.support.waiting import wait_for
 
@@ -190,13 +189,6 @@ def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluste
     run_throttled(cluster, "append", "gang stays", reason="its code would append to")
     logs = [log.read_text().split() for log in cluster.work.glob("released-log-*")]
     assert logs == [list(map(str, range(8000)))] * 2
-
-
-def test_a_gang_stays_if_the_kernel_gives_no_filter(make_cluster):
-    cluster, sandbox = make_cluster(up=False), [sys.executable, "-c", WITHOUT_SECCOMP]
-    cluster.start_cli("up", "--nodes=3", "--slots=1", "--memory=128MB", prefix=sandbox).wait()
-    generations, _, _ = run_throttled(cluster, "plain", "gang stays", reason="this kernel cannot guard files")
-    assert generations == 1
 
 
 def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster):
