@@ -39,3 +39,24 @@ An independent check (a model) found five ways to lose or double rows with exit 
 **The log has its own link** to the controller. The prototype opened a session to read it, closed that, and opened another once the stored environment was in place.
 
 **Where bodies lie.** They are compressed, sealed, and kept in the controller's records, and a process fetches only those that it needs. Keeping them on nodes, as programs are kept, would spare the controller the large ones. But a program goes when its job ends, while a failed key's bodies must stay, and be in the backup before each deed. The records already do both.
+
+## Figures
+
+These are single runs on one shared host of 32 cores at a load of about 15, with three nodes and a backup. A step's cost is the difference between 11 empty steps and one, divided by ten.
+
+| Each step adds | Submitted | Under `python` |
+|---|---|---|
+| With no library | 0.58 s | 0.37 s |
+| If it uses Polars | 0.93 s | 0.49 s |
+
+Three steps, of which one holds 60 MB of random bytes, took 21 s submitted and 3.3 s under `python`. Each step fetches the values of all, and that gap is open.
+
+`tests/steps/test_pipeline.py --every-point` stopped `examples/pipeline` while a late file landed. Every night was right, or ended with 75 before its steps were stored or inside the step that cannot repeat.
+
+| Fault | Points tried |
+|---|---|
+| A kill, on a disk | The first 72 of 88, and one in the last step |
+| A kill, on the tests' S3 server | The first 47 of 68 |
+| A pause of the node, on a disk | Every third of 88 |
+
+The other points were not reached, since the host was overloaded.
