@@ -178,6 +178,8 @@ def test_a_token_that_could_be_guessed_starts_nothing(make_cluster, token):
     cluster = make_cluster(up=False)
     cluster.dir.mkdir(mode=0o700), (cluster.dir / "token").write_text(token)
     refused = cluster.cli("up", "--nodes=1", check=False)
-    assert refused.returncode == 1 and "`drumline token`" in refused.stderr and token not in refused.stderr
-    assert not list(cluster.dir.glob("run/*.pid")) and "Move its file away" in refused.stderr
-    (cluster.dir / "token").unlink(), cluster.cli("token"), cluster.cli("up", "--nodes=1")
+    assert (
+        refused.returncode == 1 and "`drumline token --new`" in refused.stderr and token not in refused.stderr
+    )
+    assert not list(cluster.dir.glob("run/*.pid"))
+    cluster.cli("token", "--new"), cluster.cli("up", "--nodes=1")

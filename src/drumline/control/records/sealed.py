@@ -1,16 +1,22 @@
-"""Records hold jobs' output, errors and logs, so every value is sealed before a store sees it."""
+"""Records hold jobs' output, errors and logs, so they are sealed before a store sees them."""
 
 from collections.abc import Mapping, Sequence
 
 from drumline import encryption
 from drumline.control.records.interface import RecordsError
+from drumline.control.schema import ClusterRecord
 
 _MARK = b"\xc1"  # Neither MessagePack nor JSON begins so. The values of 0.7.0 and earlier are plain.
 ADDED_BYTES = len(_MARK) + encryption.SEAL_BYTES
 
 
 def sealed(changes: Mapping[str, bytes | None], token: bytes) -> dict[str, bytes | None]:
-    return {key: value and _MARK + encryption.seal(value, token, key) for key, value in changes.items()}
+    """The cluster's own record has only ids and counts. It stays plain, since the store of three reads it."""
+    return dict(changes) | {
+        key: _MARK + encryption.seal(value, token, key)
+        for key, value in changes.items()
+        if value and not key.startswith(f"{ClusterRecord.folder}/")
+    }
 
 
 def opened(stored: Mapping[str, bytes], tokens: Sequence[bytes]) -> dict[str, bytes]:
