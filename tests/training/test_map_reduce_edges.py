@@ -92,7 +92,7 @@ def test_all_ranks_take_the_same_step_for_the_last(size):
         dl.train(reading_late(lambda *_: None, size), dl.range(rows), workers=3)
 
 
-def differing_for_one_call(where, folder, late):
+def train_differing_for_one_call(where, folder, late):
     """In step 6, one rank waits until the other has computed its piece. `break` ends the run."""
 
     def fit(gang):
@@ -124,7 +124,7 @@ def differing_for_one_call(where, folder, late):
                 if gang.step == 8:
                     break
 
-    return fit
+    dl.train(fit, dl.range(2400), workers=6, unchecked=[folder])
 
 
 @pytest.mark.parametrize("late", [0, 1])
@@ -134,14 +134,14 @@ def test_an_input_that_differs_for_one_call_gives_each_ranks_own_sum_or_stops_th
 ):
     monkeypatch.setattr(generation, "spans_machines", lambda _: bool(late))
     try:
-        dl.train(differing_for_one_call(where, str(tmp_path), late), dl.range(2400), workers=6)
+        train_differing_for_one_call(where, str(tmp_path), late)
     except dl.Error as error:
         assert "map_reduce's function" in str(error)
 
 
 @pytest.mark.parametrize("where", ["unread", "huge and equal"])
 def test_state_that_is_not_known_to_be_equal_does_not_stop_a_sound_run(where, tmp_path):
-    dl.train(differing_for_one_call(where, str(tmp_path), 1), dl.range(2400), workers=6)
+    train_differing_for_one_call(where, str(tmp_path), 1)
 
 
 @pytest.mark.parametrize("library", ["numpy", "torch"])
