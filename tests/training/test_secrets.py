@@ -71,7 +71,11 @@ def test_none_is_left_by_a_restart_a_refused_resume_or_a_retry(make_cluster, tmp
             "submit", f"--key=night{epochs}", *options, program, "--", epochs, vault, check=False
         )
 
-    done = [submit(first, 1), submit(second, 2), submit(third := planted(), 2, "--redo=program")]
+    done = [
+        submit(first, 1),
+        submit(second, 2),
+        submit(third := planted(), 2, "--redo=program", "--redo=model"),
+    ]
     assert done[0].returncode == 0 and all("changed=[" in each.output for each in done[1:])
     commands = "logs j1", "logs j2", "events", "runs --json", "status --json"
     places = {each: cluster.cli(*each.split()).output.encode() for each in commands}
