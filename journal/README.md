@@ -26,7 +26,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Programs
 
-- [Steps, in place of replaying programs](steps.md)
+- [Steps, in place of replaying programs](program-steps.md)
 - [Series: nights in order](series.md)
 - [Which old runs resume](old-runs.md)
 
@@ -178,7 +178,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Receipts, and one ledger of writes](receipts.md)
 - [A write says what it put in each folder](slips.md)
 - [A lost program keeps its queries' work](kept-work.md)
-- [Runs and writes that outlast their program](stored-calls.md)
+- [Runs and writes that outlast their program](finishing-stored-calls.md)
 - [What a retry looks at beside the files that a run read](what-a-retry-looks-at.md)
 - [A library before libc, under the watch of files](libc-shim.md)
 

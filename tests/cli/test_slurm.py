@@ -277,7 +277,9 @@ def fit(gang):
             while gang.step == 6 and os.path.exists("hold"):
                 time.sleep(0.1)
 
-dl.train(fit, dl.range(200), workers=2, name="model", checkpoint_every=4)
+@dl.step(repeatable=True)
+def train():
+    return dl.later(dl.train, fit, dl.range(200), workers=2, name="model", checkpoint_every=4)
 """
 
 

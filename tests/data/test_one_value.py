@@ -393,8 +393,9 @@ def test_a_partitions_folder_has_the_whole_time_of_day(tmp_path):
     dl.from_polars(rows).write_parquet(tmp_path, partition_by="at")
     assert [folder.name for folder in tmp_path.glob("at=*")] == ["at=01%3A02%3A03.500"]
     assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
-    next(tmp_path.glob("at=*")).rename(tmp_path / "at=01%3A02%3A03")  # As 0.4.0 named it.
-    assert_frame_equal(dl.read_parquet(tmp_path).collect(), rows)
+    (old := tmp_path / "old" / "at=01%3A02%3A03").mkdir(parents=True)  # As 0.4.0 named and wrote it.
+    rows.write_parquet(old / "part-00000.parquet")
+    assert_frame_equal(dl.read_parquet(old.parent).collect(), rows)
 
 
 def with_ids(frame):

@@ -64,9 +64,9 @@ match sys.argv[2]:
     case "program's child":
         dl.step(save_in_a_grandchild, repeatable=True)
     case "member's child":
-        dl.train(lambda gang: save_in_a_grandchild(), workers=1)
+        dl.train(lambda gang: save_in_a_grandchild(), workers=1, unchecked=[HERE])
     case "member":
-        dl.train(fit, dl.range(20), workers=2)
+        dl.train(fit, dl.range(20), workers=2, unchecked=[HERE])
     case "program":
         dl.step(save, repeatable=True)
     case "task":
