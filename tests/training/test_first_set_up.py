@@ -133,7 +133,7 @@ def restarted(make, name, use=lambda made: repr(made), generations=2):
         return seen[0], seen[-1]
 
     result = train(fit, name)
-    assert result.generations == generations
+    assert result.generations == (generations or result.generations) > 1
     return result.values[0]
 
 
@@ -162,6 +162,8 @@ MADE = {
     "an object": lambda gang: [Box, None if gang.step else Box(mean=np.ones(2), inner=Box(pair=(1, [2])))],
     "a choice": lambda gang: (tables := ([1], [2]), tables[bool(gang.step)]),
     "unseeded numbers": lambda gang: (np.random.default_rng().random(), uuid.uuid4().hex, os.urandom(4)),
+    "the clocks": lambda gang: (time.time(), time.monotonic(), datetime.datetime.now()),
+    "a secret": lambda gang: {"api_token": f"a secret of generation {gang.generation}"},
     "a duration": lambda gang: -time.perf_counter() + time.perf_counter(),
 }
 
@@ -181,6 +183,13 @@ def test_it_comes_back_if_set_up_tells_a_new_run_by_a_file(tmp_path):
     assert restarted(make, "marker") == ("{'mean': 2.5}",) * 2
 
 
+def test_a_dict_may_have_addresses_as_keys():
+    def make(gang):
+        return {id(table := Box()): 1}, table
+
+    assert restarted(make, "addresses", lambda made: made[0][id(made[1])]) == (1, 1)
+
+
 def test_a_frozen_layer_stays_frozen():
     torch = pytest.importorskip("torch")
 
@@ -190,24 +199,9 @@ def test_a_frozen_layer_stays_frozen():
     assert restarted(make, "frozen", lambda layer: layer.weight.requires_grad) == (False, False)
 
 
-def test_what_describes_the_process_stays_new(tmp_path):
-    def make(gang):
-        for each in tmp_path.glob(f"{gang.rank}-*"):  # As on another machine.
-            each.rmdir()
-        folder, table = tempfile.mkdtemp(prefix=f"{gang.rank}-", dir=tmp_path), Box()
-        clocks = time.time(), time.monotonic() + 3600, time.perf_counter_ns(), datetime.datetime.now()
-        return *clocks, os.getpid(), folder, Path(folder, "later"), ({id(table): 1}, table)
-
-    def use(made):
-        assert made[-1][0][id(made[-1][1])] and made[4] == os.getpid()
-        return made[:-1]
-
-    first, last = restarted(make, "own", use)
-    assert all(one != other for one, other in zip(first, last, strict=True))
-
-
 def test_a_new_folder_gives_way_to_the_one_that_has_the_runs_files(tmp_path):
     def fit(gang):
+        gang.per_process("name")
         best = Path(folder := tempfile.mkdtemp(dir=tmp_path), "best")
         with tempfile.NamedTemporaryFile("w", dir=tmp_path, buffering=1, delete=False) as scratch:
             name = scratch.name
@@ -233,6 +227,7 @@ def test_the_first_choice_among_files_comes_back(tmp_path):
 def test_a_log_may_be_named_and_opened_by_the_step(tmp_path):
     def fit(gang):
         print("from step", gang.step, "in generation", gang.generation)
+        gang.per_process("own")
         own = tmp_path / f"{gang.rank}-from-{gang.step}"
         with open(tmp_path / f"{gang.rank}-all", "a" if gang.step else "w", buffering=1) as log:
             for epoch in gang.epochs(1):
@@ -271,10 +266,11 @@ def test_a_large_buffer_that_nothing_has_written_yet_is_not_refused():
 def test_nor_is_one_that_differs_only_when_another_value_needs_a_second_start(resumes):
     def fit(gang, epochs):
         unwritten = np.empty(5_000_000)
-        noise = dict.fromkeys(np.random.default_rng().permutation(2**15).tolist())
+        noise = np.random.default_rng().random(1 if resumes else 2**15)
+        size = noise if resumes else len(noise)
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
-                gang.report(size=len(unwritten) + len(noise))
+                gang.report(size=len(unwritten) + np.size(size))
                 if not resumes:
                     crash_once_saved(gang, name, 4)
 
@@ -290,16 +286,6 @@ def test_a_secret_is_not_stored(monkeypatch):
     made["api_key"] = "what may be a key"
     stored = zlib.decompress(masked(record_of(made, room=2**18)).encode())
     assert [each.encode() in stored for each in made.values()] == [False] * 4
-
-
-def test_a_secret_stays_new():
-    def make(gang):
-        return {"api_token": f"a secret of generation {gang.generation}"}
-
-    def use(made):
-        return made["api_token"][-1]
-
-    assert restarted(make, "secret", use) == ("0", "1")
 
 
 def test_a_profiler_round_the_loop_does_not_stop_checkpoints():
@@ -346,36 +332,6 @@ def test_a_small_frame_that_set_up_drew_comes_back(library):
 def test_a_long_list_of_pairs_that_set_up_drew_is_refused():
     with pytest.raises(dl.ResumeError, match=r"another fit\.rows"):
         holding_drawn_rows(lambda rows: list(map(tuple, rows.tolist())), 100_000, "pairs")
-
-
-def holding_temporary_paths(folder, name, is_shuffled=False, make=tempfile.mkdtemp):
-    def fit(gang):
-        own, labels = make(prefix="images", dir=folder), []
-        samples = [(f"{own}/{number}.png", number) for number in range(50_000)]
-        if is_shuffled:
-            np.random.default_rng().shuffle(samples)
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, name, 4)
-                labels.append(samples[gang.step][1])
-        return labels
-
-    return train(fit, name, 1)
-
-
-def test_a_long_list_of_pairs_may_name_a_temporary_folder(tmp_path):
-    result = holding_temporary_paths(tmp_path, "paths")
-    assert result.values == [list(range(result.steps))]
-
-
-def test_it_is_refused_if_more_than_that_folder_differs(tmp_path):
-    with pytest.raises(dl.ResumeError, match=r"another fit\.samples"):
-        holding_temporary_paths(tmp_path, "shuffled paths", is_shuffled=True)
-
-
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="that name looks like drawn data")
-def test_a_list_with_a_folder_of_its_own_naming_stays_new(tmp_path):
-    holding_temporary_paths(tmp_path, "own paths", make=lambda prefix, dir: f"{dir}/{os.urandom(8).hex()}")
 
 
 @pytest.mark.parametrize("form", ["clone", "to_arrow"])

@@ -1,6 +1,5 @@
 """A resume with other workers goes on with no count or schedule that has not been named."""
 
-import contextlib
 from functools import partial
 
 import numpy as np
@@ -24,7 +23,10 @@ def resized(name, add, before, after, stop, changed=()):
     train = partial(dl.train, data=dl.range(126), name=name)
     train(partial(fit, add=add, max_steps=stop), workers=before)
     return train(
-        partial(fit, add=add, max_steps=99), workers=after, resume=True, changed=["workers", *changed]
+        partial(fit, add=add, max_steps=99),
+        workers=after,
+        resume=True,
+        changed=["workers", "steps", *changed],
     )
 
 
@@ -40,7 +42,7 @@ OWN = {
 @pytest.mark.parametrize("stop", [7, 9])
 @pytest.mark.parametrize("what", OWN)
 def test_a_count_that_was_equal_on_all_ranks_is_refused(what, stop):
-    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'fit.count'\]"):
+    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'steps', 'fit.count'\]"):
         resized(f"{what} {stop}", *OWN[what], stop)
 
 
@@ -76,14 +78,6 @@ def test_a_tracked_count_of_validation_rows_is_refused(zero):
         longer(fit, f"held out {zero}", validation=dl.range(14))
 
 
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="by value, it may be each rank's own")
-def test_a_count_of_all_ranks_rows_needs_no_naming():
-    def add(gang, ids):
-        return gang.all_reduce(np.array([len(ids)])).item()
-
-    assert resized("unnamed", add, 2, 3, 9).values[0][0] == 3 * 126
-
-
 def adding_up(name, add, before, after, changed=(), **options):
     def fit(gang, epochs):
         gang.track(sums=(sums := {"total": np.zeros(1)}))
@@ -113,31 +107,28 @@ def test_that_sum_may_be_named():
     assert sum(adding_up("named fractions", own_quarter, 1, 2, ["sums.total"])().values) == 3 * 1237.5
 
 
-def test_a_tracked_sum_of_all_ranks_fractions_needs_no_naming():
-    def add(gang, ids):
-        return gang.all_reduce(np.array([ids.sum() / 4]))
-
-    assert adding_up("shared fractions", add, 1, 3, checkpoint_every=2)().values == [2475] * 3
+def test_a_tracked_sum_that_is_equal_on_all_ranks_is_refused_at_the_start():
+    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'sums.total'\]"):
+        adding_up("equal fractions", lambda gang, ids: len(ids) / 8, 2, 1)()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays equal on all ranks, as weights do")
-def test_a_tracked_sum_of_equal_fractions_is_not_halved():
-    with contextlib.suppress(dl.ResumeError):
-        assert sum(adding_up("equal fractions", lambda gang, ids: len(ids) / 8, 2, 1)().values) == 25
+def test_trained_tensors_and_their_optimiser_need_no_naming_but_a_buffer_does():
+    torch = pytest.importorskip("torch")
 
-
-@pytest.mark.xfail(strict=True, raises=dl.ResumeError, reason="between two averagings, it looks like a sum")
-def test_weights_that_are_averaged_once_an_epoch_need_no_naming():
     def fit(gang, epochs):
-        gang.track(weights=(weights := np.zeros(1)))
+        model = torch.nn.Sequential(torch.nn.Linear(1, 1), torch.nn.BatchNorm1d(1))
+        model.load_state_dict(gang.broadcast(model.state_dict()))
+        model.register_buffer("seen", torch.zeros(1))
+        gang.track(model=model, optimiser=(optimiser := torch.optim.Adam(model.parameters())))
         for epoch in gang.epochs(epochs):
-            for batch in epoch.batches(10):
-                weights -= 0.1 * (weights - batch["id"].mean() / 7)
-            weights[:] = gang.all_reduce(weights.copy()) / gang.size
+            for _ in epoch.batches(10):
+                optimiser.zero_grad()
+                model(torch.arange(2.0)[:, None]).square().sum().backward()
+                optimiser.step()
+                model.seen += 0.125
 
-    train = partial(dl.train, data=dl.range(100), name="local steps", checkpoint_every=3)
-    train(partial(fit, epochs=1), workers=1)
-    train(partial(fit, epochs=2), workers=2, resume=True, changed=["workers"])
+    with pytest.raises(dl.ResumeError, match=r"changed=\['workers', 'model._buffers'\]"):
+        longer(fit, "buffer")
 
 
 class Decay:

@@ -1,58 +1,88 @@
-"""A value of set-up keeps its new content only on evidence. Its size, or a word in its name, is none."""
+"""A value of set-up is its first one, or is declared, or stops the run by name."""
 
 import os
-import re
 import threading
 import time
+import timeit
+import types
 from collections import Counter
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.training.member.set_up import declared, process
+from drumline.training.member.set_up.record import compare, record_of
 from tests.training.programs import crash_once_saved
-from tests.training.test_first_set_up import restarted, train
+from tests.training.test_first_set_up import holding_drawn_rows, restarted, train
 
 pytestmark = pytest.mark.usefixtures("connected")
-DAY_S = 86_400
 
 
-@pytest.mark.parametrize("first", [0, 1])
-def test_a_count_that_rose_with_the_printed_generation_comes_back(tmp_path, first):
-    def make(gang):
-        print("generation", gang.generation)
-        version = first + len(list(tmp_path.glob(f"{gang.rank}-*")))
-        (tmp_path / f"{gang.rank}-{version}").touch()
-        return version, f"v{version}"
+def test_whatever_rose_with_the_generation_comes_back(tmp_path):
+    def fit(gang):
+        generation, names = gang.generation, []
+        names.append(f"log-{generation}")
+        (tmp_path / (version := f"v{len(list(tmp_path.iterdir()))}")).touch()
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "version", 4)
+        return version, generation, names, gang.generation
 
-    assert restarted(make, f"version {first}") == (f"({first}, 'v{first}')",) * 2
-
-
-def test_a_copy_of_the_generation_is_a_plain_integer_and_stays_new():
-    assert restarted(lambda gang: gang.generation, "copy", lambda n: (n, type(n))) == ((0, int), (1, int))
+    assert train(fit, "version", 1).values == [("v0", 0, ["log-0"], 1)]
 
 
-NAMES = {
-    "if": lambda gang: f"try-{gang.generation}{'.txt' if gang.size else ''}",
-    "and": lambda gang: "try-" + str(gang.generation) + (gang.size and ".txt"),
-}
+def test_what_is_declared_stays_new_and_nothing_else_does():
+    def fit(gang):
+        gang.per_process("attempt", "facts.try", "noise")
+        attempt, noise = gang.generation, np.random.default_rng().random(2**14)
+        facts = {"try": gang.generation, "attempt": gang.generation}
+        gang.track(about=facts)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "declared", 4)
+                gang.report(size=len(noise))
+        return attempt, facts
+
+    result = train(fit, "declared", 1)
+    assert (result.generations, result.values) == (2, [(1, {"try": 1, "attempt": 0})])
 
 
-@pytest.mark.parametrize("word", NAMES)
-def test_a_name_made_of_the_generation_and_a_condition_stays_new(word):
-    assert restarted(NAMES[word], f"name with {word}", str) == ("try-0.txt", "try-1.txt")
+TOKEN = "first"
 
 
-@pytest.mark.parametrize("days", [-7, 7])
-def test_a_time_that_the_clock_did_not_give_comes_back(days):
-    cutoff = int(time.time()) + days * DAY_S
-    assert restarted(lambda gang: cutoff + gang.step * DAY_S, f"cutoff {days}", int) == (cutoff, cutoff)
+def test_a_name_begins_at_a_variable_or_a_global():
+    def differing(*names):
+        def made(text):
+            code = types.FunctionType((lambda: TOKEN).__code__, {"TOKEN": text, "__name__": "__main__"})
+            roots = {"fit.token": text, "fit.config": {"token": text}, "fit.send": code}
+            declared.exempt(record := record_of(roots), names)
+            return record
+
+        return sorted(pair.name for pair in compare(made("first"), made("second"))[0])
+
+    assert differing() == ["TOKEN", "fit.config.token", "fit.token"]
+    assert differing("token") == differing("fit.token") == ["TOKEN", "fit.config.token"]
+    assert differing("config.token", "TOKEN") == differing("config", "TOKEN") == ["fit.token"]
 
 
-def resumed(name, make, first, second):
-    """Returns what the loop saw last. `make` gets `first` in the first run."""
+@pytest.mark.parametrize("call", ["a value", "in the loop"])
+def test_a_wrong_declaration_is_refused(call):
+    def fit(gang):
+        gang.per_process(7 if call == "a value" else "token")
+        for _ in gang.epochs(1):
+            gang.per_process("token")
+
+    with pytest.raises(dl.TaskError, match="names of variables" if call == "a value" else "above the loop"):
+        train(fit, workers=1)
+
+
+def resumed(name, make, first, second, declared=(), changed=()):
+    """Returns what the loop saw last. `make` gets `first` in the first run, which declares nothing."""
 
     def fit(gang):
+        gang.per_process(*declared * (epochs > 1))
         made = make(given)
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(10):
@@ -60,111 +90,150 @@ def resumed(name, make, first, second):
         return seen
 
     for epochs, given in enumerate([first, second], 1):  # noqa: B007
-        result = dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1)
+        result = dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1, changed=changed)
     return result.values[0]
 
 
-def from_variable(name, then=str):
-    def make(value):
-        os.environ[name] = value
-        return then(value)
-
-    return make
+def from_variable(value):
+    os.environ["HF_TOKEN"] = value
+    return f"Bearer {value}"
 
 
-COLUMNS = "clicked_within_7_days", "revenue_within_7_days"
 EDITS = {
-    "LABEL_KEY": (from_variable("LABEL_KEY"), *COLUMNS),
-    "TOKENIZER_PATH": (from_variable("TOKENIZER_PATH"), *COLUMNS),
-    "secretary": (lambda text: {"secretary": text}, *COLUMNS),
-    "pad_token": (lambda text: {"pad_token": text}, "<pad>", "[PAD]"),
-    "a database": (str, "postgres://ml:made-up@db/clicks", "postgres://ml:made-up@db/orders"),
+    "a header": (from_variable, "pw-1", "pw-2"),
+    "a URL": ("postgres://ml:{}@db/clicks".format, "pw-1", "pw-2"),
+    "by its own name": (lambda text: {"api_key": text}, "pw-1", "pw-2"),
     "a number like an address": (int, 2**46, 2**47),
+    "the program's clock reading": (float, time.time(), time.time() + 1),
 }
 
 
 @pytest.mark.parametrize("what", EDITS)
 def test_an_edit_is_refused_whatever_it_looks_like(what):
-    with pytest.raises(dl.ResumeError, match=r"changed=\['fit\.made"):
+    with pytest.raises(dl.ResumeError, match=r"changed=\['fit\.made.*per_process\('fit\.made") as refusal:
         resumed(what, *EDITS[what])
+    assert "pw-" not in str(refusal.value)
 
 
-CREDENTIALS = {
-    "short": from_variable("DB_PASS"),
-    "a storage key": from_variable("AZURE_STORAGE_KEY"),
-    "a cookie": from_variable("SESSION_COOKIE"),
-    "credentials": from_variable("DB_CREDENTIALS"),
-    "encoded": from_variable("SIGNING_KEY", str.encode),
-    "a header": from_variable("HF_TOKEN", "Bearer {}".format),
-    "a URL": "postgres://ml:{}@db/clicks".format,
-    "by its own name": lambda text: {"api_key": text},
+def test_a_renewed_credential_may_be_declared_at_the_resume():
+    assert resumed("renewed", *EDITS["a header"], declared=["made"]) == "Bearer pw-2"
+
+
+def test_a_resume_keeps_its_first_reading_of_the_clock():
+    def fit(gang, epochs):
+        began, seen = time.time(), set()
+        for _ in gang.epochs(epochs):
+            seen.add(began)
+        return seen
+
+    first = train(lambda gang: fit(gang, 1), "clock", 1).values
+    assert train(lambda gang: fit(gang, 2), "clock", 1, resume=True).values == first
+
+
+HANDLES = {
+    "the process's id": lambda gang: os.getpid(),
+    "an address": lambda gang: threading.get_ident() + 8 * gang.generation,
+    "an open file's descriptor": lambda gang: os.dup2(os.open(__file__, os.O_RDONLY), 500 + gang.generation),
 }
 
 
-@pytest.mark.parametrize("what", CREDENTIALS)
-def test_a_renewed_credential_stays_new_and_the_program_says_so(what, capfd):
-    assert "pw-2" in repr(resumed(what, CREDENTIALS[what], "pw-1", "pw-2"))
-    assert (
-        re.search(r"goes on with the new .*fit\.made", told := capfd.readouterr().err) and "pw-" not in told
-    )
+@pytest.mark.parametrize("what", HANDLES)
+def test_a_handle_of_the_first_process_stops_a_restart(what):
+    with pytest.raises(dl.ResumeError, match=rf"fit\.made is {what}.*per_process\('fit\.made'\)"):
+        restarted(HANDLES[what], what.replace("'", ""))
 
 
-def test_a_threads_id_and_the_programs_own_clock_reading_are_no_edits():
-    first, second = time.time(), time.time()
-    assert resumed("reading", lambda at: (at, threading.get_ident()), first, second)[0] == second
-
-
-def test_only_what_was_made_from_a_copy_of_the_generation_stays_new(tmp_path):
+@pytest.mark.parametrize("days", [-3, 3])
+def test_the_steady_clocks_go_on_from_a_machine_that_was_up_for_another_time(days):
     def fit(gang):
-        generation, names = gang.generation, {}
-        count = len(list(tmp_path.iterdir()))
-        (tmp_path / (version := f"v{count}")).touch()
-        print(generation, version)
-        log = f"try-{generation}"
-        names["log"] = log + ".txt"
+        if not gang.generation:
+            other = time.time(), time.monotonic() + days * 86_400
+            gang._steps.set_up._clock_offset_s = process.continue_clocks(process.Process(other, 0, [], []))
+        clocks = time.monotonic, time.perf_counter, timeit.default_timer, lambda: time.monotonic_ns() / 1e9
+        began, first_day = [clock() for clock in clocks], time.time()
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "version", 4)
-        return count, version, generation, names["log"]
+                if gang.generation < 2 and gang.step == 4 * (gang.generation + 1):
+                    first = types.SimpleNamespace(generation=0, step=gang.step, rank=0, size=1)
+                    crash_once_saved(first, name, gang.step)
+        return [clock() - then - (time.time() - first_day) for clock, then in zip(clocks, began, strict=True)]
 
-    assert train(fit, "version", 1).values == [(0, "v0", 1, "try-1.txt")]
+    result = train(fit, name := f"uptime {days}", 1)
+    assert result.generations == 3 and result.values == [pytest.approx([0] * 4, abs=1)]
 
 
-@pytest.mark.parametrize("form", [np.asarray, np.ndarray.tolist, np.ndarray.tobytes])
+DRAWN = {
+    "array": lambda drawn: drawn,
+    "list": np.ndarray.tolist,
+    "bytes": np.ndarray.tobytes,
+    "order": lambda drawn: Counter(drawn.argsort().tolist()),
+    "partly written": lambda drawn: np.add(drawn, 1, out=np.empty(len(drawn)), where=drawn < 0.1),
+}
+
+
+@pytest.mark.parametrize("form", DRAWN)
 def test_a_large_constant_that_differs_at_every_start_stops_a_restart(form):
-    with pytest.raises(dl.ResumeError, match=r"another fit\.made.*track it"):
-        restarted(lambda gang: form(np.random.default_rng().random(2**14)), form.__name__, len)
+    with pytest.raises(dl.ResumeError, match=r"another fit\.made.*track it.*per_process"):
+        restarted(lambda gang: DRAWN[form](np.random.default_rng().random(2**15)), form, len)
 
 
-def test_a_large_dict_in_another_order_and_an_unwritten_tensor_do_not():
+def test_so_does_a_large_frame():
+    with pytest.raises(dl.ResumeError, match=r"another fit\.rows"):
+        holding_drawn_rows(pl.DataFrame, 30_000, "frame")
+
+
+def test_so_does_an_estimator():
+    projections = pytest.importorskip("sklearn.random_projection")
+
+    def make(gang):
+        return projections.GaussianRandomProjection(1, random_state=np.random.RandomState()).fit(
+            np.ones((2, 2))
+        )
+
+    with pytest.raises(dl.ResumeError, match=r"another fit\.made"):
+        restarted(make, "estimator", type)
+
+
+def test_an_unwritten_tensor_does_not():
     def make(gang):
         import torch
 
         torch.full([20_000], gang.step + 0.5)  # The next tensor gets this one's memory.
-        return torch.empty(20_000), Counter(np.random.default_rng().permutation(2**15).tolist())
+        return torch.empty(20_000)
 
-    assert restarted(make, "order", len, generations=3) == (2, 2)
+    assert restarted(make, "unwritten tensor", len, generations=None) == (20_000, 20_000)
 
 
-def test_the_generation_stays_new_in_a_dict_that_is_tracked_by_another_name():
-    def fit(gang):
-        facts = {"try": gang.generation}
-        gang.track(about=facts)
+@pytest.mark.parametrize("is_read_below", [False, True])
+def test_nor_does_what_no_code_reads_again(is_read_below):
+    def loop(gang):
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
-                crash_once_saved(gang, "about", 4)
-        return facts
+                crash_once_saved(gang, name, 4)
 
-    assert train(fit, "about", 1).values == [{"try": 1}]
+    def unread(gang):
+        noise = np.random.default_rng().random(2**14)
+        gang.report(size=len(noise))
+        loop(gang)
+
+    def read_below(gang):
+        noise = np.random.default_rng().random(2**14)
+        loop(gang)
+        return noise.sum()
+
+    name = f"read below {is_read_below}"
+    if is_read_below:
+        with pytest.raises(dl.ResumeError, match=r"another read_below\.noise"):
+            train(read_below, name, 1)
+    else:
+        assert train(unread, name, 1).steps == 12
 
 
-def test_so_does_a_name_that_a_call_kept_and_a_large_array_that_the_loop_cannot_read():
-    def fit(gang):
-        generation, names, noise = gang.generation, [], np.random.default_rng().random(2**14)
-        names.append(f"log-{generation}")
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "called", 4)
-        return names, len(noise)
+@pytest.mark.parametrize("form", ["clone", "to_arrow", "to_pandas"])
+def test_frames_are_compared_by_their_values(form):
+    def made(at, last="a long text"):
+        rows = pl.select(x=pl.int_range(9), y=pl.Series(["a long text"] * 8 + [last]))
+        parts = (part.with_columns(z=pl.format("a long text of {}", "x")) for part in (rows[:at], rows[at:]))
+        return record_of({"rows": getattr(pl.concat(parts, rechunk=False), form)()})
 
-    assert train(fit, "called", 1).values == [(["log-2"], 2**14)]  # After a second look.
+    assert not compare(made(2), made(5))[0] and compare(made(2), made(2, "another"))[0]

@@ -1,4 +1,4 @@
-"""The libraries' settings that decide results. Calls and checkpoints carry them, whatever code made them."""
+"""The libraries' settings that decide results. Calls, checkpoints and `map_reduce` all go by this table."""
 
 import contextlib
 import functools
@@ -15,7 +15,7 @@ class Setting(NamedTuple):
     """Its functions take its module. `write` may be given only some of a dict's entries."""
 
     read: Callable[[Any], Any]
-    write: Callable[[Any, Any], object]
+    write: Callable[[Any, Any], object] | None = None  # None for those of a `with` block.
     default: Callable[[Any], Any] | None = None  # Calls carry only those that have one.
 
 
@@ -38,6 +38,32 @@ def _printing(numpy: Any) -> dict[str, Any]:
     return {name: options[name] for name in _PRINTING}
 
 
+def _precisions(torch: Any) -> dict[str, str]:
+    return {name: torch._C._get_fp32_precision_getter("mkldnn", name) for name in ("matmul", "conv", "rnn")}
+
+
+def _set_precisions(torch: Any, value: dict[str, str]) -> None:
+    for name, precision in value.items():
+        torch._C._set_fp32_precision_setter("mkldnn", name, precision)
+
+
+def _autocast(torch: Any) -> str:
+    return str(torch.get_autocast_dtype("cpu")) if torch.is_autocast_enabled("cpu") else "off"
+
+
+def _native(getter: str, setter: str) -> Setting:
+    return Setting(lambda m: getattr(m._C, getter)(), lambda m, value: getattr(m._C, setter)(value))
+
+
+def _of_einsum(name: str) -> Setting:
+    return Setting(
+        lambda m: getattr(m.backends.opt_einsum, name),
+        lambda m, value: setattr(m.backends.opt_einsum, name, value),
+    )
+
+
+# The releases for which the table is whole. A later one may add a setting.
+NEWEST_LISTED = {"numpy": (2, 4), "torch": (2, 13)}
 _ERRORS = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _PRINTING: dict[str, Any] = {"precision": 8, "threshold": 1000, "edgeitems": 3, "linewidth": 75}
 _PRINTING |= {"suppress": False, "sign": "-", "floatmode": "maxprec", "legacy": False}
@@ -78,6 +104,32 @@ SETTINGS = {
         lambda m, value: setattr(m.backends.mkldnn, "enabled", value),
         lambda _: True,
     ),
+}
+IN_FORMAT_6 = tuple(SETTINGS)  # Its checkpoints do not say what a loop did to the rest.
+SETTINGS |= {
+    ("numpy", "buffer"): Setting(lambda m: m.getbufsize(), lambda m, value: m.setbufsize(value)),
+    ("torch", "precision"): Setting(_precisions, _set_precisions),
+    # It is the processor's, so it is read from a division.
+    ("torch", "flush_denormal"): Setting(
+        lambda _: sys.float_info.min / 2 == 0, lambda m, value: m.set_flush_denormal(value)
+    ),
+    ("torch", "autocast"): Setting(_autocast),
+    ("torch", "autocast_cache"): Setting(lambda m: m.is_autocast_cache_enabled()),
+    ("torch", "inference_mode"): Setting(lambda m: m.is_inference_mode_enabled()),
+    ("torch", "oneDNN_determinism"): _native("_get_mkldnn_deterministic", "_set_mkldnn_deterministic"),
+    ("torch", "flash_attention"): _native("_get_flash_sdp_enabled", "_set_sdp_use_flash"),
+    ("torch", "math_attention"): _native("_get_math_sdp_enabled", "_set_sdp_use_math"),
+    ("torch", "half_attention"): _native(
+        "_get_math_sdp_allow_fp16_bf16_reduction", "_set_math_sdp_allow_fp16_bf16_reduction"
+    ),
+    ("torch", "fast_attention"): Setting(
+        lambda m: m.backends.mha.get_fastpath_enabled(),
+        lambda m, value: m.backends.mha.set_fastpath_enabled(value),
+    ),
+    ("torch", "nnpack"): _native("_get_nnpack_enabled", "_set_nnpack_enabled"),
+    ("torch", "quantized_engine"): _native("_get_qengine", "_set_qengine"),
+    ("torch", "opt_einsum"): _of_einsum("enabled"),
+    ("torch", "einsum_strategy"): _of_einsum("strategy"),
 }
 _SENT = [(key, each.read) for key, each in SETTINGS.items() if each.default]
 _followed: Values = {}
@@ -127,8 +179,8 @@ def kept() -> Iterator[None]:
 
 
 def _change(key: tuple[str, str], old: Any, new: Any) -> None:
-    if old != new:
+    if old != new and (write := SETTINGS[key].write):
         old, new = (_default(key) if each is None else each for each in (old, new))
         if type(new) is dict:
             new = {name: each for name, each in new.items() if each != old.get(name)}
-        SETTINGS[key].write(importlib.import_module(key[0]), new)
+        write(importlib.import_module(key[0]), new)

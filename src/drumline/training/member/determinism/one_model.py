@@ -7,9 +7,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from drumline.errors import GangFailedError, ResumeError
+from drumline.errors import GangFailedError
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.member.carried.arrays import Path, memory_of
+from drumline.training.member.carried.arrays import memory_of
 from drumline.training.member.carried.digests import ArrayDigests, digest_of_parts, is_float, numbers_in
 from drumline.training.member.determinism.arithmetic import arithmetic
 from drumline.training.member.state.tracking import Tracker
@@ -37,10 +37,6 @@ class OneModel:
         self._unequal: dict[str, tuple[Any, str]] = {}  # Parameters that began so, with their digests then.
         self._inherited = launch.hand_over.unequal if launch.hand_over else {}
         self._offered: Named = {}
-        self._changed = launch.spec.changed
-        self.copied: dict[
-            Path, str
-        ] = {}  # Tracked arrays that a resize took for the model, with their names.
         self._has_left_loop = False
         # Digests of what `map_reduce`'s functions read, with or without the large arrays as they are now.
         self.piece_inputs: Callable[[bool], dict[str, str]] = lambda _: {}
@@ -54,7 +50,6 @@ class OneModel:
     def begin_afresh(self) -> None:
         """At a hand-over, both replicas of a rank keep only the modules that set-up has shared."""
         self._modules = WeakKeyDictionary({key: each for key, each in self._modules.items() if each[0]})
-        self.copied = {}
 
     def parameters(self) -> Iterator[Any]:
         """Those of the tracked modules and of the `DistributedDataParallel` wrappers."""
@@ -120,13 +115,6 @@ class OneModel:
                 f"map_reduce's function reads {some_of(read)}, which came to differ between "
                 f"{ranks}. Any member may compute any piece, so all ranks must update that alike"
             )
-        if own := [name for name in names if ("copied", name) in self._offered]:
-            raise ResumeError(
-                f"{some_of(own)} came to differ between {ranks}, and with other workers all began with rank "
-                "0's. If that is a rank's own sum, its total would be wrong, so keep the number of workers. "
-                "If it is part of the model, as weights that are averaged now and then are, pass "
-                f"changed={[*self._changed, *own]} to train"
-            )
         if names:
             raise GangFailedError(
                 f"the parameters {some_of(names)} differ between {ranks}, although their gradients are "
@@ -140,7 +128,7 @@ class OneModel:
     def _digests(self, is_last: bool) -> Named:
         if not self.is_checked or self._group.size == 1:
             return {}
-        if not ((inputs := self.piece_inputs(True)) or self._modules or self._unequal or self.copied):
+        if not ((inputs := self.piece_inputs(True)) or self._modules or self._unequal):
             return {}
         own, digest = self._own_memory(), ArrayDigests().of
         # A new replica has met fewer modules, and in another order. So modules go by their parameters'
@@ -157,10 +145,6 @@ class OneModel:
         for name, (each, at_first) in self._unequal.items():
             if digest(each) != at_first or is_last:
                 named["", name] = digest(each)
-        for path, each in numbers_in(self._tracker.states()) if self.copied else ():
-            if path in self.copied:
-                key = "copied", self.copied[path]
-                named[key] = digest_of_parts([named.get(key, ""), digest(each)])
         return named
 
     def _offer(self) -> Offer:

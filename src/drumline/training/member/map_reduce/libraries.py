@@ -3,6 +3,7 @@
 import enum
 import gc
 import os
+import re
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
@@ -13,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.ownership import is_users
-from drumline.runtime.variables.library_settings import SETTINGS
+from drumline.runtime.variables.library_settings import NEWEST_LISTED, SETTINGS
 from drumline.training.member.carried.bytecode import global_names, imported_names
 from drumline.training.member.carried.kinds import CACHE, Kind, kind_of, native_base
 from drumline.training.member.map_reduce.memory import UnmirroredError
@@ -126,21 +127,19 @@ def _names_in(code: CodeType) -> Iterator[str]:
 def settings() -> list[object]:
     """The state of the known libraries, and of the process, that can change a result."""
     found = [each.read(module) for (name, _), each in SETTINGS.items() if (module := sys.modules.get(name))]
-    found += vars(os.environ)["_data"].copy(), np.getbufsize()
-    found.append(sys.float_info.min / 2 > 0)  # False while the processor flushes tiny numbers to zero.
+    found.append(vars(os.environ)["_data"].copy())
     with suppress(OSError):
         found.append(os.getcwd())
     if torch := sys.modules.get("torch"):
         _refuse_global_hooks(torch)
-        native, precision = torch._C, partial(torch._C._get_fp32_precision_getter, "mkldnn")
-        found += torch.is_autocast_enabled("cpu"), torch.get_autocast_dtype("cpu")
-        found += torch.is_autocast_cache_enabled(), torch.is_inference_mode_enabled()
-        found += precision("matmul"), precision("conv"), precision("rnn"), native._get_mkldnn_deterministic()
-        found += native._get_flash_sdp_enabled(), native._get_math_sdp_enabled()
-        found += native._get_math_sdp_allow_fp16_bf16_reduction(), torch.backends.mha.get_fastpath_enabled()
-        found += native._get_nnpack_enabled(), native._get_qengine()
-        found += torch.backends.opt_einsum.enabled, torch.backends.opt_einsum.strategy
     return found
+
+
+def refuse_newer_releases() -> None:
+    for name, newest in NEWEST_LISTED.items():
+        version = getattr(sys.modules.get(name), "__version__", "0.0")
+        if tuple(map(int, re.findall(r"\d+", version)[:2])) > newest:
+            raise UnmirroredError(f"{name} {version}, whose settings Drumline does not all know")
 
 
 def _refuse_global_hooks(torch: Any) -> None:

@@ -42,6 +42,7 @@ class Mirror:
     """
 
     def __init__(self, fn: Any, most_bytes: int) -> None:
+        libraries.refuse_newer_releases()
         self._most_bytes = most_bytes
         self._known: dict[int, Any] = {id(each): each for each in (self, MethodType, CellType)}
         self._functions: set[tuple[int, int]] = set()  # The code and globals whose variables are followed.

@@ -133,11 +133,17 @@ def refusal(unnamed: dict[str, str], given: Collection[str], barred: str | None 
     if values := [NOT + name for name in names if not name.endswith("()")]:
         advice += (
             ". If a value differs only because set-up saw a later gang.step, the clock or a file of this "
-            f"run, write its name as {values[0]!r} to keep the first"
+            f"run, write its name as {values[0]!r} to keep the first. "
+            + declaring([values[0].removeprefix(NOT)])
         )
     head = "the loop's code or values are not those that the run was saved with:"
     end = f"But {barred}" if barred else advice
     return ResumeError("\n".join([head, *lines, f"{end}. The checkpoint is kept"]))
+
+
+def declaring(names: Collection[str]) -> str:
+    listed = ", ".join(map(repr, sorted(names)[:MOST_SHOWN]))
+    return f"If each start needs its own, as of a credential, call gang.per_process({listed}) in set-up"
 
 
 def _is_a_limit(pair: Pair, now: Record, values: tuple[str, str], reach: Reach, resume: Resume) -> bool:

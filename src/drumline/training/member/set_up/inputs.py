@@ -6,7 +6,6 @@ from types import CodeType
 
 from drumline.runtime.ownership import is_users
 from drumline.training.member.carried.kinds import Globals
-from drumline.training.member.set_up import credentials
 from drumline.training.member.set_up.loop_code import LoopCode
 
 _LOOKS = ("exists", "isfile", "isdir", "is_file", "is_dir", "listdir", "scandir", "iterdir", "glob", "rglob")
@@ -16,8 +15,7 @@ def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
     """With their values. `objects` has all that set-up's variables and globals lead to."""
     codes = {each.code for each in objects if type(each) is Globals and _is_users(each)}
     names = {text for code in codes for text in _texts_in(code)} & os.environ.keys()
-    found = ((name, os.environ[name]) for name in sorted(names))
-    return [each for each in found if not credentials.is_in_variable(*each)]
+    return [(name, os.environ[name]) for name in sorted(names)]
 
 
 def looks_for_files(objects: Iterable[object], loop: LoopCode) -> bool:

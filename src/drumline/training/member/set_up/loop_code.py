@@ -37,6 +37,7 @@ class LoopCode:
         self._parts: dict[str, list[dis.Instruction]] = {}  # Of the user's functions.
         self._running: dict[CodeType, list[dis.Instruction]] = {}
         self._frames: dict[str, CodeType] = {}
+        self._to_end: dict[str, list[dis.Instruction]] = {}  # The parts, with the code below the loop.
         is_inside = False  # Whether the loop has been found in a function that this one called.
         for label, (frame, site) in reversed(list(calls.items())):
             part = bytecode.loop_at(frame.f_code, site.offset)
@@ -47,6 +48,7 @@ class LoopCode:
             if is_users(frame.f_globals.get("__name__")):
                 self._parts[label] = self._running[frame.f_code] = part
                 self._frames[label] = frame.f_code
+                self._to_end[label] = bytecode.following(frame.f_code, site.offset)
 
     def digests(self) -> dict[str, str]:
         """By function. Lines do not count, and neither does the code above and below the loop."""
@@ -59,6 +61,9 @@ class LoopCode:
 
     def reach_in(self, record: Record) -> "Reach":
         return Reach(record, self._parts, self._frames)
+
+    def reach_to_end_in(self, record: Record) -> "Reach":
+        return Reach(record, self._to_end, self._frames)
 
 
 class Reach:

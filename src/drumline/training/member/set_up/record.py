@@ -14,7 +14,8 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
+import polars as pl
+from xxhash import xxh3_64_hexdigest
 
 from drumline.runtime.ownership import is_users
 from drumline.runtime.serialization import ModulePickler
@@ -26,7 +27,8 @@ from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
-from drumline.training.member.set_up import late_imports, temporary_folders
+from drumline.training.member.set_up import late_imports
+from drumline.training.member.set_up.process import STEADY_CLOCKS
 
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
@@ -35,7 +37,8 @@ MOST_SHOWN = 60
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
-_WRAPPERS = [f"builtins:function {name}" for name in ("connect", "stat", "lstat", "access", "readlink")]
+_WRAPPED = "connect", "stat", "lstat", "access", "readlink", *STEADY_CLOCKS
+_WRAPPERS = [f"builtins:function {name}" for name in _WRAPPED]
 _IMMUTABLE = ("value", "link", "fixed")
 
 
@@ -45,9 +48,8 @@ class Node(NamedTuple):
     summary: str  # Equal for equal objects, apart from their edges.
     edges: dict[Hashable, int]
     held: int  # How many of the first edges are its contents.
-    # A plain value in a list, or a pickle. For a large array, its type and shape. For a large dict, a digest
-    # that ignores its order, and for a long list of tuples, one that ignores temporary folders' names.
-    kept: Any
+    kept: Any  # A plain value in a list, or a pickle. For a large array, its type and shape.
+    values: str = ""  # Of a table, whose summary also depends on how it lies in memory.
 
 
 @dataclass
@@ -145,7 +147,7 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
                 continue
             partners[pair.first] = pair.now
             taken.add(pair.now)
-        if (one.kind, one.summary) != (other.kind, other.summary) or _has_other_order(one, other):
+        if not _are_equal(one, other) or _has_other_order(one, other):
             differing.append(pair)
         if one.kind == other.kind:
             for step in one.edges | other.edges:
@@ -154,8 +156,13 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
     return differing, partners
 
 
+def _are_equal(one: Node, other: Node) -> bool:
+    has_same_values = bool(one.values) and one.values == other.values
+    return one.kind == other.kind and (one.summary == other.summary or has_same_values)
+
+
 def _is_wrapped(*nodes: Node | None) -> bool:
-    """Only some starts wrap `sqlite3.connect` and the tests of paths. A native function has no name here."""
+    """Only some starts wrap these, such as the clocks. A native function has no name here."""
     names = {each.cls for each in nodes if each and each.kind in ("fixed", "link")}
     return "builtins:builtin_function_or_method" in names and not names.isdisjoint(_WRAPPERS)
 
@@ -209,7 +216,7 @@ class _Recorder:
             name += f" {next((each for each in own_names if isinstance(each, str)), '')}"
         summary, kept, count = "", None, len(held)
         if kind == "attributes":
-            for own in held.keys() & _per_process(obj):
+            for own in held.keys() & listed_per_process(obj):
                 del edges[own]
                 count -= 1
         if cls is Globals and obj.namespace.get("__name__") and is_users(obj.namespace["__name__"]):
@@ -226,17 +233,13 @@ class _Recorder:
             summary = _digest(summary_of(obj))
             if kind == "whole" and (is_plain_container(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
                 kept = self._pickled(obj)
-                if not kept and isinstance(obj, dict):
-                    kept = hex(sum(map(xxh3_64_intdigest, map(str.encode, map(ascii, obj.items())))))
-            if kind == "whole" and not kept:
-                kept = _without_temporary_folders(obj)
             if kind == "whole" and (attributes := instances.attributes_of(obj)):
                 rest = dict(edges)
                 edges.clear()
                 edges |= {key: each for key, each in attributes.items() if type(each) in PLAIN}
                 count = len(edges)
                 edges |= rest
-        return Node(name, kind, summary, {}, count, kept)
+        return Node(name, kind, summary, {}, count, kept, _digest_of_table(obj))
 
     def _value(self, value: Any) -> Node:
         name = class_name(type(value))
@@ -287,7 +290,7 @@ def _classify(_: Path, obj: Any) -> Kind:
     return "whole" if is_flat(obj) else kind_of(obj)
 
 
-def _per_process(obj: Any) -> Collection[str]:
+def listed_per_process(obj: Any) -> Collection[str]:
     """The names that a module or a class declares to be each process's own."""
     if not issubclass(type(obj), Globals | ModuleType | type):
         return ()
@@ -305,21 +308,24 @@ def is_frame(obj: Any) -> bool:
     return package in ("polars", "pandas") and name in ("DataFrame", "Series")
 
 
-def is_only_data(obj: Any) -> bool:
-    """Then another digest means other data. A frame's also depends on how its texts lie in memory."""
-    if is_flat(obj) and type(obj) in (list, tuple) and not are_plain(obj):
-        return all(type(row) in (list, tuple) and are_plain(row) for row in obj)
-    return is_plain_container(obj)
-
-
-def _without_temporary_folders(rows: Any) -> str | None:
-    """The digest of a long list of plain tuples, if the first names such a folder."""
-    if not (type(rows) in (list, tuple) and rows and type(rows[0]) in (list, tuple) and are_plain(rows[0])):
-        return None
-    texts = " ".join(each for each in rows[0] if type(each) is str)
-    if not ((names := temporary_folders.names_in(texts)) and is_only_data(rows)):
-        return None
-    return _digest(re.sub("|".join(map(re.escape, names)), "", repr(rows)))
+def _digest_of_table(obj: Any) -> str:
+    """Empty for anything else, and if Polars cannot hash its rows."""
+    package, name = str(type(obj).__module__).partition(".")[0], type(obj).__name__
+    if not (is_frame(obj) or (package == "pyarrow" and name in ("Table", "RecordBatch", "ChunkedArray"))):
+        return ""
+    with (
+        contextlib.suppress(Exception, pl.exceptions.PanicException),
+        warnings.catch_warnings(action="ignore"),
+    ):
+        table: Any = obj.to_frame() if name == "Series" else obj
+        if package == "pandas":
+            form = repr((list(table.columns), table.dtypes.tolist(), table.attrs))
+            rows = pl.from_pandas(table.reset_index())
+        else:
+            form, rows = "", pl.DataFrame(table)
+        if pl.Object not in rows.dtypes:
+            return _digest((form, str(rows.schema), arrays.digest_of(rows.hash_rows().to_numpy())))
+    return ""
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:

@@ -24,7 +24,7 @@ def masked(record: Record) -> Record | None:
             continue
         of_code.update(at for step, at in node.edges.items() if module_in(step) or str(step).endswith("()"))
         if index and node.kind != "exempt" and index not in of_code and may_hold_text(record.objects[index]):
-            nodes[index] = node._replace(summary="sealed", kept=False)
+            nodes[index] = node._replace(summary="sealed", kept=False, values="")
     return None if nodes == record.nodes else Record(nodes)
 
 

@@ -1,8 +1,7 @@
 """The rule for another number of workers: every rank gets old rank 0's state, and seeds of its own."""
 
 import random
-import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from numbers import Number
 from typing import Any
 
@@ -13,8 +12,6 @@ from drumline.runtime.ownership import is_users
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states
-from drumline.training.member.carried.arrays import data_of, is_dense, memory_of
-from drumline.training.member.carried.digests import numbers_in
 from drumline.training.member.carried.kinds import Globals, kind_of
 from drumline.training.member.carried.marks import Leaf, Marks, is_flat, leaves_of, marks_of
 from drumline.training.member.determinism.generators import global_generators
@@ -22,12 +19,14 @@ from drumline.training.member.determinism.polars_seeds import polars_state, set_
 from drumline.training.member.loop.gradient_weights import WINDOW
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.set_up.record import variable_named, written_name
+from drumline.training.member.state.in_place import is_torch
 from drumline.training.member.state.snapshots import Snapshots
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
 
 POLARS = "polars.random"
+_TRAINERS = "drumline.", "lightning.", "pytorch_lightning.", "torch.amp."
 
 
 class Resizer:
@@ -42,11 +41,10 @@ class Resizer:
     ) -> None:
         assert launch.resumption
         self._resumption, self._group, self._tracker = launch.resumption, group, tracker
-        self._tell, self._one_model = snapshots.tell, snapshots.one_model
+        self._tell = snapshots.tell
         self._apart: set[str] = set()  # What the loop has made different on the two old ranks.
         self._moved: set[str] = set()  # What it has changed on old rank 0.
         self._changed = launch.spec.changed
-        self._is_resumed = self._resumption.saved.artifact.owner != launch.sender.run
 
     def restore(self, state: RankState, restore: Callable[[RankState], None]) -> None:
         """A collective call. `state` is the checkpoint's, or that of its epoch's start."""
@@ -84,25 +82,10 @@ class Resizer:
         )
         if is_last:
             self._check_named(named - renewed - seeds.keys(), leaves)
-        if is_last and self._is_resumed:
-            self._watch_copies(self._moved - named, leaves)
-
-    def _watch_copies(self, names: set[str], leaves: dict[str, Leaf]) -> None:
-        """An array of fractions may be weights or a rank's own sum. The next steps show which."""
-        tracked = self._tracker.tracked_memory()
-        objects = (name for name, leaf in leaves.items() if kind_of(leaf.value) != "array")
-        of_libraries = tuple(f"{name}." for name in objects if _is_of_model(leaves[name].value, tracked))
-        moved = (leaves[name].value for name in names & leaves.keys() if not name.startswith(of_libraries))
-        memory = {memory_of(each) for each in moved if kind_of(each) == "array" and not _is_trained(each)}
-        for path, array in numbers_in(self._tracker.states()):
-            name = ".".join(map(str, path))
-            if memory_of(array) in memory and not is_among(name, self._changed):
-                self._one_model.copied[path] = variable_named(name)
 
     def _numbers_among(self, names: set[str], leaves: dict[str, Leaf]) -> set[str]:
         """Those outside the model. That ranks agree on one does not show that it is not each one's own."""
-        tracked = self._tracker.tracked_memory()
-        model = tuple(f"{name}." for name, leaf in leaves.items() if _is_of_model(leaf.value, tracked))
+        model = tuple(f"{name}." for name, leaf in leaves.items() if _is_of_model(leaf.value))
         found = (name for name in names & leaves.keys() if _holds_numbers(leaves[name].value))
         return {name for name in found if not f"{name}.".startswith(model)}
 
@@ -120,7 +103,7 @@ class Resizer:
         names = sorted(
             {variable_named(name) for name in own if not is_among(written_name(name), self._changed)}
         )
-        if names and self._is_resumed:
+        if names:
             raise ResumeError(
                 f"each rank may have had its own {some_of(names)}, and with other workers all would get rank "
                 "0's. A sum over the ranks would be wrong, and a count of steps may cover other rows. To "
@@ -140,25 +123,14 @@ class Resizer:
         return self._tracker.leaves() | leaves_of({}, global_generators()) | polars
 
 
-def _is_of_model(value: Any, tracked: set[Hashable]) -> bool:
-    """A tracked array of fractions, a tensor that is trained, or a library's object, such as an optimiser."""
+def _is_of_model(value: Any) -> bool:
+    """A tensor that is trained, an optimiser or its scheduler, or a trainer's own object."""
     if kind_of(value) == "array":
-        return _is_trained(value) or (memory_of(value) in tracked and not _may_be_counts(value))
-    module = str(type(value).__module__)
-    is_plain = module.partition(".")[0] in sys.stdlib_module_names or type(value) is Globals
-    return kind_of(value) == "attributes" and not (is_plain or is_users(module))
-
-
-def _is_trained(array: Any) -> bool:
-    return bool(getattr(array, "requires_grad", False) and array.is_leaf)
-
-
-def _may_be_counts(array: Any) -> bool:
-    is_real = str(array.dtype).removeprefix("torch.").startswith(("int", "uint", "float32", "float64"))
-    if not (is_real and is_dense(array)):
-        return False
-    numbers = np.asarray(data_of(array))
-    return bool(np.array_equal(numbers, numbers.round()))
+        return bool(getattr(value, "requires_grad", False) and value.is_leaf)
+    is_of_optimiser = is_torch(value, "optim.Optimizer") or is_torch(value, "optim.lr_scheduler.LRScheduler")
+    return is_of_optimiser or (
+        type(value) is not Globals and str(type(value).__module__).startswith(_TRAINERS)
+    )
 
 
 def _holds_numbers(value: Any) -> bool:

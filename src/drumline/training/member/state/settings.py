@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from drumline.runtime.ownership import is_users
-from drumline.runtime.variables.api import SETTINGS, Setting
+from drumline.runtime.variables.api import IN_FORMAT_6, SETTINGS, Setting
 from drumline.training.member.carried import random_states
 from drumline.training.member.determinism import libc_random
 from drumline.training.member.determinism.generators import global_generators
@@ -27,6 +27,7 @@ ENVIRONMENT = "os.environ"  # In place of a module.
 _IMPORTER = "os.environ set by"  # Likewise. The value is the module whose import set that variable.
 _FOLDER = "os", "working folder"
 _OF_LIBC = "ctypes", "generator of the C library"
+_IS_WHOLE = "settings", "are whole"  # Says that those which format 6 lacks have been looked at.
 _GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
 
 
@@ -41,7 +42,7 @@ def _set_bars(tqdm: Any, counts: list[float]) -> None:
         bar.n = bar.last_print_n = count
 
 
-_SETTINGS = SETTINGS | {
+_SETTINGS = {key: each for key, each in SETTINGS.items() if each.write} | {
     ("tqdm.std", "counts"): Setting(lambda m: [bar.n for bar in _manual_bars(m)], _set_bars),
     _OF_LIBC: Setting(libc_random.read_state, libc_random.write_state),
 }
@@ -63,12 +64,14 @@ class Settings:
             if importer := variables.importer_of(key[1], changed[key]):
                 changed[_IMPORTER, key[1]] = importer
             changed[key] = variables.seal(key[1], first.get(key), changed[key])
-        return changed
+        return changed | {_IS_WHOLE: True}
 
     def restore(self, changes: Values, is_new_run: bool = False, is_resized: bool = False) -> None:
         if is_resized:  # Every rank would draw rank 0's numbers.
             changes = {key: value for key, value in changes.items() if key != _OF_LIBC}
         now, wanted = self._read(), self._first | changes
+        if not wanted.pop(_IS_WHOLE, False):
+            wanted |= {key: now.get(key) for key in SETTINGS if key not in IN_FORMAT_6}
         for key, value in changes.items():
             if key[0] == ENVIRONMENT and isinstance(value, tuple | bytes):  # 0.4.0 stored them as text.
                 name, importer = key[1], changes.get((_IMPORTER, key[1]))
@@ -84,8 +87,8 @@ class Settings:
                 os.environ.pop(name) if value is None else os.environ.update({name: value})
             elif key == _FOLDER and value is not None:
                 os.chdir(os.path.join(self._folder, value))
-            elif key in _SETTINGS and value is not None:
-                _SETTINGS[key].write(importlib.import_module(module), value)
+            elif key in _SETTINGS and value is not None and (write := _SETTINGS[key].write):
+                write(importlib.import_module(module), value)
             elif key in now and value is not None:
                 random_states.set_state(vars(sys.modules[module])[name], pickle.loads(value))
 
