@@ -146,6 +146,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A loop may read a file or change it](loop-files.md)
 - [Edits that no code of the loop names](edits-that-libraries-read.md)
 - [Secrets in set-up's variables](secrets-of-set-up.md)
+- [A value of set-up is its first one, or is declared](declared-set-up.md)
 
 ## Keeping checkpoints
 
