@@ -1,15 +1,10 @@
 """Wrong results and leaks of saved state that are listed as known issues."""
 
 import contextlib
-import os
 
-import numpy as np
-import polars as pl
 import pytest
 
 import drumline as dl
-from tests.training.programs import crash_once_saved
-from tests.training.test_first_set_up import holding_drawn_rows
 from tests.training.test_open_bugs import known, train
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -29,10 +24,6 @@ def test_other_workers_are_not_refused_for_the_last_loss():
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
 
 
-
-
-
-
 @known("that checkpoint does not say what set-up had given them")
 def test_a_warm_start_from_0_6_0_keeps_an_integer_constant():
     def fit(gang, window):
@@ -45,5 +36,3 @@ def test_a_warm_start_from_0_6_0_keeps_an_integer_constant():
     train(lambda gang: fit(gang, 7), "old", 1)
     with OR_STOPPED:
         assert train(lambda gang: fit(gang, 30), None, 1, init_from="old") == [30]
-
-

@@ -6,6 +6,7 @@ from typing import Any
 
 from drumline.errors import ResumeError
 from drumline.training.member.carried.texts import is_textless
+from drumline.training.member.set_up import libraries
 from drumline.training.member.set_up.first_values import value_of
 from drumline.training.member.set_up.late_imports import module_in
 from drumline.training.member.set_up.loop_code import Reach
@@ -133,9 +134,10 @@ def refusal(unnamed: dict[str, str], given: Collection[str], barred: str | None 
     if values := [NOT + name for name in names if not name.endswith("()")]:
         advice += (
             ". If a value differs only because set-up saw a later gang.step, the clock or a file of this "
-            f"run, write its name as {values[0]!r} to keep the first. "
-            + declaring([values[0].removeprefix(NOT)])
+            f"run, write its name as {values[0]!r} to keep the first"
         )
+    if own := [name for name in names if not name.endswith("()") and name not in libraries.BY_NAME]:
+        advice += f". {declaring(own[:1])}"
     head = "the loop's code or values are not those that the run was saved with:"
     end = f"But {barred}" if barred else advice
     return ResumeError("\n".join([head, *lines, f"{end}. The checkpoint is kept"]))

@@ -7,7 +7,7 @@ from typing import Any
 from drumline.errors import ResumeError
 from drumline.runtime.variables.api import SETTINGS
 
-_BY_NAME = {f"{module}.{name}": (module, setting) for (module, name), setting in SETTINGS.items()}
+BY_NAME = {f"{module}.{name}": (module, setting) for (module, name), setting in SETTINGS.items()}
 _THREADS = "torch.threads"
 
 
@@ -15,7 +15,7 @@ def read(threads: int) -> dict[str, Any]:
     """`threads` is what the member was given, which follows its slots and is no choice of set-up's."""
     values = {
         name: setting.read(sys.modules[module])
-        for name, (module, setting) in _BY_NAME.items()
+        for name, (module, setting) in BY_NAME.items()
         if module in sys.modules
     }
     return values | {_THREADS: None} if values.get(_THREADS) == threads else values
@@ -41,7 +41,7 @@ def changes(first: Mapping[str, Any], now: Mapping[str, Any]) -> dict[str, str]:
 
 
 def put_back(name: str, first: Any, threads: int) -> None:
-    module, setting = _BY_NAME[name]
+    module, setting = BY_NAME[name]
     if not setting.write:
         raise ResumeError(
             f"{name} was {first} when the run began, and set-up now gives it another value. Make it alike at "

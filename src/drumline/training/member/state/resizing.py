@@ -128,9 +128,8 @@ def _is_of_model(value: Any) -> bool:
     if kind_of(value) == "array":
         return bool(getattr(value, "requires_grad", False) and value.is_leaf)
     is_of_optimiser = is_torch(value, "optim.Optimizer") or is_torch(value, "optim.lr_scheduler.LRScheduler")
-    return is_of_optimiser or (
-        type(value) is not Globals and str(type(value).__module__).startswith(_TRAINERS)
-    )
+    is_of_trainer = type(value) is not Globals and str(type(value).__module__).startswith(_TRAINERS)
+    return is_of_optimiser or is_of_trainer
 
 
 def _holds_numbers(value: Any) -> bool:
