@@ -30,6 +30,9 @@ def test_an_earlier_run_loads_whole_and_is_not_resumed(make_cluster, store, rele
     load = "import drumline as dl; state = dl.load_checkpoint('r1').state; "
     load += "print(len(state['table']), len(state['seen']['ids']))"
     assert cluster.run(load).stdout.split() == [str(2**17), "195"]
+    start = "import drumline as dl; fit = lambda gang: gang.track(seen=(seen := {})) or len(seen['ids']); "
+    start += "print(dl.train(fit, workers=1, init_from='r1').values)"
+    assert cluster.run(start).stdout == "[195]\n"
 
 
 def test_a_run_of_the_last_release_resumes_with_the_bits_of_a_straight_run(make_cluster):
@@ -44,6 +47,19 @@ LOAD = """
     kept = dl.load_checkpoint("kept", running=True)
     print(dl.load_checkpoint("teacher").state["weight"], kept.run, kept.step)
 """
+START_FROM = """
+    import drumline as dl
+
+    def fit(gang):
+        gang.track(weight=(weight := [7]))
+        return weight
+
+    try:
+        dl.train(fit, workers=1, init_from="teacher")
+    except dl.ResumeError as refusal:
+        print("refused" if "changed=['weight.0']" in str(refusal) else refusal)
+    print(dl.train(fit, workers=1, init_from="teacher", changed=["weight.0"]).values)
+"""
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
@@ -53,6 +69,7 @@ def test_a_half_finished_job_stops_and_keeps_its_runs(make_cluster, release):
     ended = cluster.cli("logs", "--follow", "j1", check=False)
     assert ended.returncode == 75 and "--redo program" in ended.stdout.splitlines()[-1]
     assert cluster.run(LOAD).stdout == "[3] r2 20\n"
+    assert cluster.run(START_FROM).stdout == "refused\n[[3]]\n"
 
 
 @pytest.mark.parametrize("kept", ["disks", "backup"])

@@ -22,17 +22,3 @@ def test_other_workers_are_not_refused_for_the_last_loss():
 
     train(lambda gang: fit(gang, 1), "loss")
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
-
-
-@known("that checkpoint does not say what set-up had given them")
-def test_a_warm_start_from_0_6_0_keeps_an_integer_constant():
-    def fit(gang, window):
-        gang.track(settings=(settings := {"window": window}))
-        gang._tracker._given["settings"] = {}  # That release noted only floats.
-        for _ in gang.epochs(1):
-            pass
-        return settings["window"]
-
-    train(lambda gang: fit(gang, 7), "old", 1)
-    with OR_STOPPED:
-        assert train(lambda gang: fit(gang, 30), None, 1, init_from="old") == [30]

@@ -65,6 +65,7 @@ class CheckpointReader:
         initial = InitialState(
             self.saved.artifact.owner, state.tracked, state.anchors, blobs, state.set_up, state.codes
         )
+        initial = replace(initial, lacks_constants=self.manifest.version < 6)
         return replace(
             initial, own=own, per_rank=state.per_rank or [], workers=len(ranks), tables=self.tables
         )

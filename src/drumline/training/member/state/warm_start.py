@@ -6,7 +6,7 @@ and arrays that have a place for each code grow with it.
 
 import copy
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -19,6 +19,7 @@ from drumline.training.checkpoints.packing import unpack
 from drumline.training.member.carried.arrays import Path, arrays_in, is_dense, memory_of
 from drumline.training.member.carried.digests import array_digest
 from drumline.training.member.carried.kinds import PLAIN, kind_of
+from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.state.first_rates import settings_of
 from drumline.training.member.state.in_place import children, has_state_dict, is_array, is_torch, state_of
 from drumline.training.member.state.tracked_constants import Constants, constants_in, figures_in
@@ -84,6 +85,24 @@ def check_figures(name: str, saved: Any, then: Constants, now: Constants, run: s
                 f"with the {first} that run {run} never changed. To keep this run's value, set it after the "
                 "call to track, or use a dl.Scaler. To take the other run's, leave it out before that call"
             )
+
+
+def check_unnoted(
+    name: str, fitted: Any, given: Constants, figures: Digests, run: str, changed: Collection[str]
+) -> None:
+    """For a checkpoint that does not say which values its run never changed. So any may be a constant."""
+    ended = constants_in(fitted)
+    paths = [path for path, now in given.items() if repr(ended.get(path, now)) != repr(now)]
+    paths += [
+        path for path, each in arrays_in(fitted) if path in figures and array_digest(each) != figures[path]
+    ]
+    dotted = (".".join(map(str, (name, *path))) for path in paths)
+    if names := [each for each in dotted if not is_among(each, changed)]:
+        raise ResumeError(
+            f"init_from would replace the tracked {some_of(names)}, and run {run} is of a release that did not "
+            "note which values were its constants. To keep this run's value, set it after the call to track. "
+            f"To take the other run's, pass changed={[*changed, *names]} to train"
+        )
 
 
 def given_to(obj: Any) -> Constants:
