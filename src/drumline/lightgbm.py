@@ -140,15 +140,8 @@ class _LightGBMTrainer:
         is_edited, saved.settings = bool(rounds_done) and saved.settings not in (None, settings), settings
         if is_edited and self._can_add_to_a_model():
             saved.kept_rounds = rounds_done
-        saved.always_reseeds &= rounds_done > saved.kept_rounds
-        self._reseeds = saved.always_reseeds or self._is_continuable()
+        self._reseeds = self._is_continuable()
         self._drops_when_read = boosting_of(self._params) == "dart" and objective is not None
-        has_other_draws = boosting_of(self._params) == "dart" or is_on(self._params, "extra_trees")
-        if saved.always_reseeds and has_other_draws and self._seeds_for(0):
-            raise ResumeError(
-                "before 0.5.0, DART or extra_trees with sampling made the same draws in every round, so the "
-                "saved model is a poor one. Train it anew"
-            )
         repeated = range(0) if self._is_continuable() else range(saved.kept_rounds, rounds_done)
         if not rounds_done:
             model = self.load(saved) if saved.model else None
@@ -156,7 +149,7 @@ class _LightGBMTrainer:
             model = _first_rounds(saved.model, saved.first_round + repeated.start if repeated else None)
         predictor = _InnerPredictor.from_booster(model, self._params) if model else None
         self._train_set._update_params(self._params)._set_predictor(predictor)
-        self._construct(model, is_version_1=saved.version == 1)
+        self._construct(model)
         # Several ranks only estimate a leaf's rows, and fail on a split for which that gives 0.
         is_unbounded = self._gang.size > 1 and str(self._params.get("min_data_in_leaf")) == "0"
         least = {"min_data_in_leaf": 1} if is_unbounded else {}
@@ -248,7 +241,7 @@ class _LightGBMTrainer:
         gang = self._gang
         return count_rows(gang, lightgbm_rows.table_of(rows).shape[0], name) if gang.size > 1 else [1]
 
-    def _construct(self, model: lgb.Booster | None, is_version_1: bool) -> None:
+    def _construct(self, model: lgb.Booster | None) -> None:
         gang, rows, params = self._gang, self._train_set, self._params
         network, counts = connect(gang), self._count(rows, "train_set")
         if not all(counts):
@@ -261,10 +254,6 @@ class _LightGBMTrainer:
                 f"LightGBM cannot count the {sum(counts):,} rows of all ranks: train on a sample of at most "
                 f"{lightgbm_rows.MOST_ROWS:,}"
             )
-        if is_version_1:
-            if len(set(map(repr, gathered(gang, rows.construct().pandas_categorical)))) > 1:
-                raise ResumeError("each rank coded the categories of this run for itself, so train it anew")
-            return
         lightgbm_rows.share_categories(gang, rows, model.pandas_categorical if model else None)
         if gang.size == 1:
             return

@@ -56,17 +56,17 @@ async def _load_etcd(etcd, dump):
             return
 
 
-def keep(store):
+def keep(store, program=PROGRAM, release=dl.__version__):
     with tempfile.TemporaryDirectory() as root, contextlib.closing(Cluster(root)) as cluster:
         up_with_kept_token(cluster, controllers=CONTROLLERS[store])
-        program = shutil.copy(PROGRAM, root)  # The run's record keeps a traceback, with its path.
+        program = shutil.copy(program, root)  # The run's record keeps a traceback, with its path.
         assert "stopped after step 20" in cluster.run(Path(program), "fail", check=False).stderr
         cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) == 3)
         if store == "etcd":
             with _etcd_of(cluster) as etcd:
                 (cluster.dir / "etcd.json").write_bytes(msgspec.json.encode(asyncio.run(_dump_etcd(etcd))))
         cluster.down()
-        _archive(cluster, store)
+        _archive(cluster, store, release)
 
 
 def up_with_kept_token(cluster, **options):
@@ -84,9 +84,9 @@ def keep_job():
         _archive(cluster, "job")
 
 
-def _archive(cluster, kind):
+def _archive(cluster, kind, release=dl.__version__):
     patterns = "nodes/*/node.json", "nodes/*/vault/*", "controllers/c0/records.sqlite*", "etcd.json"
-    with tarfile.open(HERE / f"{kind}-{dl.__version__}.tar.gz", "w:gz") as archive:
+    with tarfile.open(HERE / f"{kind}-{release}.tar.gz", "w:gz") as archive:
         for path in sorted(path for pattern in patterns for path in cluster.dir.glob(pattern)):
             archive.add(path, path.relative_to(cluster.dir))
 

@@ -90,9 +90,9 @@ def test_a_stored_booster_predicts_as_it_did(library, version):
     assert predictions(booster) == pytest.approx(predicted, rel=1e-5)
 
 
-@each_library
-def test_three_stored_rounds_and_two_more_are_five(library, version):
-    state, blobs, predicted = stored(library, version)
+@pytest.mark.parametrize("library", ["xgboost", "lightgbm"])
+def test_three_stored_rounds_and_two_more_are_five(library):
+    state, blobs, predicted = stored(library, VERSION)
     resumed = predictions(train(library, 5, Tracker(state, blobs), STORED_ROUNDS))
     assert resumed == pytest.approx(predictions(train(library, 5, Tracker())), rel=1e-5)
     assert resumed != pytest.approx(predicted, rel=1e-2)

@@ -1,4 +1,4 @@
-"""Format 4 says what set-up made and the loop left alone. Running this module writes the fixtures anew."""
+"""A checkpoint says what set-up made and the loop left alone. Release 0.7.0 wrote the state."""
 
 import argparse
 import optparse
@@ -13,7 +13,7 @@ from drumline.training.repeats import StepRecord, StoredSummaries
 from tests.formats.test_carried_state import run
 
 FIXTURE, WITH_LAST_STEP = (
-    Path(__file__).with_name(name) for name in ("rank-state-4.bin", "summaries-2-last.bin")
+    Path(__file__).with_name(name) for name in ("rank-state-6.bin", "summaries-2-last.bin")
 )
 LAST_STEP = StepRecord(Position(1, 9, 19, 8, 3), "a1", {"tracked 'weights'": "d1"}, "m1", [])
 
@@ -32,14 +32,8 @@ def test_stored_counts_go_on_beside_an_edited_constant():
     state, blobs = msgspec.msgpack.decode(FIXTURE.read_bytes(), type=tuple[RankState, dict[str, bytes]])
     both = {"rate": 0.25, "steps": 5}
     assert run(Tracker(state, blobs, True), 2, [], partial(fit, 0.25)) == (both, [0.25, 5], both, both)
-    assert state.began_in == 4
+    assert state.began_in == 6
 
 
 def test_the_record_of_the_last_step_opens():
     assert StoredSummaries.decode(WITH_LAST_STEP.read_bytes()).last == LAST_STEP
-
-
-if __name__ == "__main__":
-    run(Tracker(), 3, snapshots := [], partial(fit, 0.5))
-    FIXTURE.write_bytes(msgspec.msgpack.encode(snapshots[-1]))
-    WITH_LAST_STEP.write_bytes(StoredSummaries("r1", "digest", 2, last=LAST_STEP).encode())

@@ -5,16 +5,11 @@ from pathlib import Path
 from types import FunctionType
 
 import msgspec
-import pytest
 
-from drumline.errors import ResumeError
-from drumline.training.checkpoints.format import LeftEpoch, Position, RankState
-from drumline.training.member.carried.marks import Leaf
-from drumline.training.member.loop import ending
+from drumline.training.checkpoints.format import Position, RankState
 from drumline.training.member.state.tracking import Tracker
 
 FIXTURE = Path(__file__).with_name("left-epoch-4.bin")
-STOPPED = Path(__file__).with_name("stopped-4.bin")
 POSITION = Position(1, 3, 13, 8, 2)
 
 
@@ -62,25 +57,3 @@ def test_a_stored_operand_comes_back():
     final, blobs = stored()
     found = run(Tracker(final.left_epoch.state, blobs), 9, 2)
     assert found == (7000 if sys.version_info[:2] == (3, 11) else 9000, 5)
-
-
-def test_the_rows_and_limits_of_a_run_that_stopped_open():
-    final, _ = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
-    assert final.left_epoch == LeftEpoch(POSITION, None, "it was not seen", rows=24)
-    assert final.limits == {"fit.max_steps": 13}
-
-
-def test_such_a_run_goes_on_only_if_its_exit_is_named():
-    final, _ = msgspec.msgpack.decode(STOPPED.read_bytes(), type=tuple[RankState, RankState])
-    same, higher = ({"fit.max_steps": Leaf(each, None)} for each in (13, 20))
-    assert ending.was_left_early(final, POSITION)
-    assert not ending.check_old_exit(final, same, has_more=False, is_named=False)
-    for leaves, has_more in (higher, False), (same, True):
-        with pytest.raises(ResumeError, match=r"changed=\['exit'\]"):
-            ending.check_old_exit(final, leaves, has_more, is_named=False)
-        assert ending.check_old_exit(final, leaves, has_more, is_named=True)
-
-
-def test_a_state_without_those_passes_over_its_rows_and_has_no_limits():
-    final, _ = stored()
-    assert (final.left_epoch.rows, final.limits) == (None, {})

@@ -34,4 +34,4 @@ def test_counts_shapes_and_a_boosters_fields_come_back(stored, monkeypatch):
     (weights := GradientWeights()).restore(stored["gradient weights"])
     compiled_shapes.restore(stored["compiled shapes"])
     assert (weights.windows, compiled_shapes.chosen) == (3, {"Model": ["[True, [8, 2]]"]})
-    assert Saved.read(stored["booster"], "xgboost").compares_rows
+    assert Saved.read(stored["booster"], "xgboost").library == "xgboost"

@@ -6,7 +6,6 @@ from functools import partial
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import drumline as dl
 from tests.training.programs import crash_once_saved, naming_edits
@@ -285,42 +284,3 @@ def test_a_longer_lambda_schedule_does_not_begin_at_a_rate_of_zero(warms_up):
         return rates
 
     assert resumed(fit, f"lambda {warms_up}", (2,), (4,))[0][-4:] == [1, 0.5, 0.5, 0.25]
-
-
-@pytest.mark.parametrize(("kind", "tracks"), [("cosine", False), ("cosine", True), ("sequence", False)])
-def test_a_checkpoint_without_set_ups_constants_follows_a_longer_scheduler(kind, tracks):
-    pytest.importorskip("torch")
-
-    def fit(gang, epochs):
-        as_release_4(gang)
-        return scheduled(gang, epochs, kind, tracks)
-
-    [longer] = dl.train(lambda gang: fit(gang, 6), dl.range(120), workers=1).values
-    assert resumed(fit, f"old {kind} {tracks}", (3,), (6,), is_edit=False)[0] == longer
-
-
-def as_release_4(gang):
-    """Its checkpoints have no record of set-up, or of its schedulers."""
-    capture, snapshots = gang._tracker.capture, gang._steps._snapshots
-
-    def without(*arguments, **keywords):
-        state, blobs = capture(*arguments, **keywords)
-        return replace(state, set_up=None), blobs
-
-    gang._tracker.capture, snapshots.keep_made = without, lambda *_: None
-
-
-def test_a_checkpoint_without_set_ups_constants_follows_a_longer_function():
-    torch = pytest.importorskip("torch")
-
-    def fit(gang, epochs):
-        as_release_4(gang)
-        optimiser = torch.optim.SGD([torch.zeros(1, requires_grad=True)], lr=1.0)
-        scheduler, rates = torch.optim.lr_scheduler.LambdaLR(optimiser, lambda at: 1 - at / epochs), []
-        for _ in gang.epochs(epochs):
-            rates.append(optimiser.param_groups[0]["lr"])
-            optimiser.step()
-            scheduler.step()
-        return rates[2:]
-
-    assert resumed(fit, "old function", (2,), (4,), is_edit=False)[0] == [0.5, 0.25]

@@ -16,6 +16,7 @@ pytestmark = [
     pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning"),
     pytest.mark.usefixtures("connected"),
 ]
+__sent__ = ["ARGS"]
 ARGS = argparse.Namespace(epochs=1)
 
 

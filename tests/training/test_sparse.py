@@ -5,12 +5,10 @@ from functools import partial
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import drumline as dl
 from drumline.training import api
 from drumline.training.collectives.group import Peer
-from drumline.training.member.state.tracking import Tracker
 from tests.training.programs import crash_once_saved
 
 # Not imported here: every test process collects this file, and its gangs would all wait for PyTorch.
@@ -141,31 +139,6 @@ def test_a_restart_makes_the_same_calls_and_gives_the_same_bits(connected):
     clean = dl.train(fit, rows, workers=3)
     crashed = dl.train(partial(fit, name="sparse"), rows, workers=3, name="sparse", checkpoint_every=7)
     assert crashed.generations == 2 and crashed.values == clean.values
-
-
-def test_a_run_that_began_by_gathering_keeps_that_order_of_sums(connected):
-    def fit(gang):
-        import torch
-
-        from drumline.torch import average_gradients
-
-        table = torch.nn.Embedding(1, 1, sparse=True)
-        (table(torch.tensor([0])) * [2.0**24, 1, 1, 1][gang.rank]).sum().backward()
-        own, means = table.weight.grad, []
-        for use in (gang._table_use, None):
-            table.weight.grad, gang._table_use = own, use
-            average_gradients(gang, table)
-            means.append(table.weight.grad.to_dense().item() * 4 - 2**24)
-        return means
-
-    assert dl.train(fit, workers=4).values[0] == [2, 0]
-
-
-def test_only_a_checkpoint_without_the_record_goes_on_gathering():
-    assert Tracker(*Tracker().capture()).table_use
-    state, blobs = Tracker().capture()
-    old = Tracker(replace(state, touched=None), blobs)
-    assert old.table_use is None and Tracker(*old.capture()).table_use is None
 
 
 @pytest.mark.skipif(not importlib.util.find_spec("lightning"), reason="needs Lightning")

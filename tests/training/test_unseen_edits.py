@@ -70,6 +70,7 @@ def fit(gang):
 print(dl.train(fit, dl.range(10), workers=1, name="late", resume=epochs > 1, changed=sys.argv[3:]).values)
 """
 INNER = """
+__sent__ = ["SETTINGS", "calls"]
 SETTINGS, calls = dict(shift={}), []
 def shift():
     calls.append(None)

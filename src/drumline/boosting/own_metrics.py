@@ -12,9 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.boosting.ranks import mean_of_ranks
 from drumline.boosting.rounds import Saved
-from drumline.errors import ResumeError
 from drumline.training.api import Gang
 
 MOST_ROWS = 50_000_000  # Every rank holds them.
@@ -47,10 +45,7 @@ class OwnMetrics:
         """The same on every rank. `index` tells several metrics apart."""
         if self._gang.size == 1:
             return _called(metric, share.predictions, share.matrix)
-        found = self._of_all_ranks(metric, share, index)
-        if self._saved.version == 1 and self._saved.bests:
-            self._require_mean(metric, share, found)
-        return found
+        return self._of_all_ranks(metric, share, index)
 
     def _of_all_ranks(self, metric: Callable[..., Any], share: Share, index: int) -> Results:
         # A metric may have state, so a restart must not try again the way that failed.
@@ -97,21 +92,6 @@ class OwnMetrics:
             found = self._called_with(metric, share)
         ranks = self._gang.all_gather(found if calls else None)
         return _agreed([each for each, count in zip(ranks, share.counts, strict=True) if count])
-
-    def _require_mean(self, metric: Callable[..., Any], share: Share, found: Results) -> None:
-        """A run that began with version 1 has a best score that is the mean of the ranks' values."""
-        own = self._called_with(metric, share)
-        lent = self._gang.broadcast(own, int(np.argmax(share.counts)))
-        means = [
-            (name, mean_of_ranks(self._gang, value, share.weight), *rest)
-            for name, value, *rest in own or lent
-        ]
-        if _agreed([found, means]) is None:
-            raise ResumeError(
-                f"0.3.0 began this run, and chose its best round by the mean of the ranks' {found[-1][0]!r}, "
-                "which is not its value for all rows. Train it anew, or add to its model with init_from. The "
-                "checkpoint is kept"
-            )
 
     def _called_with(self, metric: Callable[..., Any], share: Share) -> Results:
         if share.counts[self._gang.rank]:

@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, fields
 from itertools import zip_longest
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -21,7 +21,6 @@ Callback = Callable[..., Any] | None
 
 TRACKED_NAME = "booster"
 VERSION = 2
-LAST_SCORE = ""  # Version 1 followed the last score, and did not store its name.
 
 
 @dataclass
@@ -39,11 +38,9 @@ class Saved:
     evaluated: list[int] | None = None  # A checksum of each set of rows that `bests` were scored on.
     settings: str | None = None  # LightGBM's parameters in the rounds after `kept_rounds`.
     kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
-    always_reseeds: bool = True  # Before 0.5.0, LightGBM did so with any settings. Its runs go on so.
-    compares_rows: bool = False  # Whether its record of set-up has digests of the training rows.
     binned: list[bytes] | None = None  # Of rows that are only bins: digests of their order, and of those.
     edits_of_bins: int = 0
-    version: int = VERSION  # A run that began with version 1 keeps it, and that version's bins and stopping.
+    version: int = VERSION
 
     @classmethod
     def read(cls, state: object, library: str) -> "Saved":
@@ -51,10 +48,8 @@ class Saved:
             raise ResumeError(f"the checkpoint holds no model from drumline.{library}.train")
         if state["version"] > VERSION:
             raise ResumeError("the checkpoint's model was saved by a later release of Drumline")
-        fields = dict(state)
-        if (loss := fields.pop("best_loss", None)) is not None and state["best_rounds"]:
-            fields["bests"] = {LAST_SCORE: (state["best_rounds"], loss)}
-        return cls(**fields)
+        known = {each.name for each in fields(cls)} - {"version"}  # Earlier states have some more.
+        return cls(**{name: value for name, value in state.items() if name in known})
 
     @classmethod
     def of(cls, checkpoint: Checkpoint, library: str) -> "Saved":
@@ -153,7 +148,7 @@ def _follow(saved: Saved, scores: list[Score], rounds: int, min_delta: float) ->
         raise ValueError("early_stopping_rounds needs rows to evaluate on, and a metric")
     followed = {each.name: each for each in scores if each.is_followed}
     earlier, saved.bests = saved.bests, {}
-    for name, score in (followed if saved.version > 1 else {LAST_SCORE: scores[-1]}).items():
+    for name, score in followed.items():
         loss = -score.value if score.is_higher_better else score.value
         is_best = name not in earlier or loss < earlier[name][1] - min_delta
         saved.bests[name] = (rounds, loss) if is_best else earlier[name]
@@ -219,9 +214,9 @@ def boost(
     gang._steps.track_booster({TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
     if not gang.step:
-        saved.version, saved.combining_metrics, saved.kept_rounds = VERSION, [], 0
-        saved.compares_rows, saved.binned, saved.edits_of_bins = True, None, 0
-    digests = _digests(gang, saved, trainer) if saved.compares_rows else {}
+        saved.combining_metrics, saved.kept_rounds = [], 0
+        saved.binned, saved.edits_of_bins = None, 0
+    digests = _digests(gang, saved, trainer)
     evaluated = _checksums(gang, trainer.evaluated_labels()) if patience else None
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
     # The best score of another run, or on other rows, says nothing about the rounds to come.

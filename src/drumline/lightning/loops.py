@@ -136,8 +136,6 @@ class FitLoop(_FitLoop):
     def _by_role(self) -> dict[str, object]:
         """The items of `_carried`, by names that stay the same when a callback or scheduler is added."""
         roles: dict[str, object] = {"settings": self._settings.values, "validated": self.validation.names}
-        if self._gang._tracker.began_in < 4:  # Such a run knows them by their places.
-            return roles
         model, *items = self._carried()
         optimisers, count = len(self.trainer.optimizers), len(self._optimisation())
         roles |= {"model": model} | dict(zip(ROLES, items[count:], strict=True))

@@ -36,11 +36,11 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
     """
     use, weight = gang._table_use, 1 if counted is None else counted
     dtype = flat_type(each.like for each in terms)
-    has_rows = [use is not None and _has_rows(each.like) for each in terms]
+    has_rows = [_has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
     sizes = [0 if each.is_table else flat_size(each.like) for each in terms]
     sent: dict[int, np.ndarray] = {}  # The rows of the tables that are not sent whole.
-    if use is not None and tables:
+    if tables:
         key = use.key(str([list(terms[index].like.shape) for index in tables]), gang._steps.place)
         chosen, most = _choose_rows(gang, [terms[index] for index in tables], dtype, use.touched.get(key))
         for index, ids in zip(tables, chosen, strict=True):
@@ -51,7 +51,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
 
     # The weighted gradients, counts for each term, and the total weight. A rank counts 1 for a dense one,
     # and more than all ranks could for one that has to be gathered. Sparse rows have a count of their own.
-    ends = list(accumulate([*sizes, len(terms), len(terms) * (use is not None)], initial=0))
+    ends = list(accumulate([*sizes, len(terms), len(terms)], initial=0))
     sums = np.empty(ends[-1] + 1, dtype)
     *spans, counts, row_counts = (sums[start:end] for start, end in pairwise(ends))
     sums[ends[-3] :] = 0
@@ -85,7 +85,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
             parts.append(mean := _sparse_mean(like, span, sent.get(index), total))
             touched[index] = mean._nnz()
         means.append(_sum(parts) if parts else None)
-    if use is not None and tables:
+    if tables:
         use.touched[key] = Touched([touched[index] for index in tables], most)
     return means
 

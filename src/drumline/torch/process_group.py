@@ -100,7 +100,7 @@ class GangProcessGroup(dist.ProcessGroup):
     def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:
         [tensor], work = tensors, _Work(tensors)
         kind, values = opts.reduceOp.op if opts else _Kind.SUM, tensor.detach()
-        if tensor.is_sparse and kind == _Kind.SUM and tensor.is_floating_point() and self._gang._table_use:
+        if tensor.is_sparse and kind == _Kind.SUM and tensor.is_floating_point():
             [total] = weighted_means(self._gang, [Term(values, values, is_table=True)], None)
             values.copy_(cast(Tensor, total))
             return work.complete()

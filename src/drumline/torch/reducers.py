@@ -131,7 +131,7 @@ def _prepare(ddp: DistributedDataParallel) -> None:
         dist._register_comm_hook(ddp.reducer, state, hook)
         return
     gang = getattr(ddp.process_group, "_gang", None)
-    if gang and gang._table_use and any(ddp._build_params_for_reducer()[1]):
+    if gang and any(ddp._build_params_for_reducer()[1]):
         dist._register_comm_hook(ddp.reducer, gang, weigh_equally)
     # With no hook, a view of a bucket is divided by N, but a restored gradient is multiplied by 1/N.
     elif ddp.gradient_as_bucket_view:

@@ -17,7 +17,6 @@ from drumline.errors import Error, ResumeError
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import Position
 from drumline.training.messages import StepSummary
-from drumline.training.old.samples import OldSummary
 
 SUMMARISED_STEPS = 3
 VERSION = 2
@@ -107,7 +106,6 @@ class StoredSummaries(Struct, frozen=True):
     steps: list[StepRecord] = []
     # Digests of the user's modules that workers imported, which `code` may miss.
     modules: dict[str, str] = {}
-    summaries: list[OldSummary] = []  # Format 1 has only these. They stay until a later step is saved.
     last: StepRecord | None = None  # As `LastStep` has it.
 
     def encode(self) -> bytes:

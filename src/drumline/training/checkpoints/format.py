@@ -100,12 +100,10 @@ class EpochStart(Struct, frozen=True):
 
 
 class LeftEpoch(Struct, frozen=True):
-    """Where a finished run goes on: where Drumline ended its loop or, in format 4, where the function did."""
+    """Where a finished run goes on: where its loop ended."""
 
     position: Position
     state: "RankState | None"  # As a checkpoint there has it. Only format 4 may lack it.
-    obstacle: str | None = None  # Why there is none. The rest of the epoch then starts from the final state.
-    rows: int | None = None  # As `RankState` has them there. If None, the rest of the epoch is passed over.
 
 
 class Touched(Struct, frozen=True):
@@ -159,7 +157,7 @@ class RankState(Struct, frozen=True):
     threads: int = 1  # In its BLAS and PyTorch. Releases that wrote format 1 gave every member one.
     rows: int | None = None  # Finished in this epoch since its last resize. Format 1 has only full batches.
     # The rest are new in format 3.
-    fills_at_track: bool = True  # Set if the run began in an earlier format, or has had no loop.
+    fills_at_track: bool = True  # Set if the run has had no loop, or began in an earlier format.
     origin: Origin | None = None
     epoch_start: EpochStart | None = None  # In mid-epoch, unless the checkpoint is final.
     marks: Packed | None = None  # Of the values as they were before an epoch's first batch.
@@ -172,7 +170,6 @@ class RankState(Struct, frozen=True):
     set_up: Packed | None = None  # The constants of tracked objects and schedulers, as the loop began.
     codes: dict[str, tuple[int, str]] = {}  # Of the training rows' vocabularies: see `data.codes`.
     left_epoch: LeftEpoch | None = None  # Only in a final checkpoint.
-    limits: dict[str, int] = {}  # Only format 4 has these: the integers that may have ended its loop.
     # The rest are new in format 5.
     made: Packed | None = None  # What set-up made: see `member.set_up.check`.
     ended_by: EndedBy | None = None  # Only in a final checkpoint.

@@ -85,11 +85,9 @@ class CheckpointReader:
     def note_on_left_epoch(self) -> str | None:
         """What to tell the user, if the run had left an epoch that cannot be taken up exactly."""
         found = [rank.left_epoch for rank in self.manifest.ranks]
-        why = next((left.obstacle for left in found if left and left.obstacle), None)
-        if len({left and left.position for left in found}) > 1:
-            why = "the ranks left it in different ways"
-        if not why:
+        if len({left and left.position for left in found}) < 2:
             return None
+        why = "the ranks left it in different ways"
         if (position := self._start[0]).batch is None:
             return f"passes over any rows that epoch {position.epoch - 1} had left, because {why}"
         return (
@@ -124,14 +122,10 @@ class CheckpointReader:
     def _start(self) -> tuple[Position, list[RankState]]:
         ranks = self.manifest.ranks
         found = [left for rank in ranks if (left := rank.left_epoch)]
-        if len(found) < len(ranks) or len({left.position for left in found}) != 1:
+        states = [left.state for left in found if left.state]
+        if len(states) < len(ranks) or len({left.position for left in found}) != 1:
             return self.manifest.position, ranks
-        if len(states := [left.state for left in found if left.state]) == len(ranks):
-            return found[0].position, states
-        if any(left.rows is None for left in found):
-            return self.manifest.position, ranks
-        pairs = zip(ranks, found, strict=True)
-        return found[0].position, [replace(rank, rows=left.rows) for rank, left in pairs]
+        return found[0].position, states
 
     async def blob(self, digest: str) -> bytes:
         if digest in self.manifest.inline:

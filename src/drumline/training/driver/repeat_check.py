@@ -12,8 +12,6 @@ from drumline.runtime.messages import Module
 from drumline.runtime.session import Session
 from drumline.training import repeats
 from drumline.training.messages import StepSummary
-from drumline.training.old import samples as old_samples
-from drumline.training.old.samples import OldSummary
 from drumline.training.repeats import (
     Differs,
     LastStep,
@@ -53,8 +51,6 @@ class RepeatCheck:
         self._inherited: list[StepRecord | None] = []  # From the run that this one resumes.
         self._session, self._warn = session, warn
         self._repeats, self._of_other_code = Repeats(), Repeats()
-        self._old: list[OldSummary] = []
-        self._old_of_other_code: list[OldSummary] = []
         self._arriving: dict[tuple[int, int], dict[int, StepSummary]] = {}  # By generation and step.
         self._run, self._workers = "", 0
         self._code: str | None = None
@@ -69,17 +65,17 @@ class RepeatCheck:
         if run.saved and (data := await self._session.leader.call(GetSummaries(run.saved.artifact.owner))):
             stored = StoredSummaries.decode(data)
             if stored.run == run.id or self._has_code_of(stored):
-                self._repeats, self._old = Repeats(stored.steps), stored.summaries
+                self._repeats = Repeats(stored.steps)
                 self.last = LastStep(stored.last)
                 self._inherited = [*stored.steps, stored.last] if stored.run != run.id else []
             else:
-                self._of_other_code, self._old_of_other_code = Repeats(stored.steps), stored.summaries
+                self._of_other_code = Repeats(stored.steps)
             self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
 
     def begin_generation(self, saved: Artifact | None, workers: int) -> None:
         if not saved or workers != self._workers:
             self._repeats, self._of_other_code, self._sent = Repeats(), Repeats(), {}
-            self._old, self._old_of_other_code, self.last = [], [], LastStep()
+            self.last = LastStep()
         self._workers, self._arriving, self._newest, self._early = workers, {}, None, []
         if saved and saved != self._saved:
             self.on_saved(saved)
@@ -92,7 +88,6 @@ class RepeatCheck:
             self._early.append(summary)
             self._compare_last()
             return
-        self._compare_samples(summary)
         key = summary.sender.generation, summary.position.step
         ranks = self._arriving.setdefault(key, {})
         ranks[summary.sender.rank] = summary
@@ -123,10 +118,9 @@ class RepeatCheck:
         steps = self._sent[artifact] = self._repeats.after(artifact.step)
         library = self._session.modules
         modules = {name: _code_of(library.find(name)) for name in list(library.served)} if library else {}
-        old = [each for each in self._old if each.position.step > artifact.step]
         last, self._sent_last = self.last.record if self.last.step > artifact.step else None, self.last.step
-        stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, old, last)
-        return stored.encode() if steps or old or last else b""
+        stored = StoredSummaries(self._run, self._code, self._workers, steps, modules, last)
+        return stored.encode() if steps or last else b""
 
     def on_saved(self, artifact: Artifact) -> None:
         self._saved, self._sent = artifact, {artifact: self._sent.get(artifact, [])}
@@ -195,17 +189,6 @@ class RepeatCheck:
         if isinstance(verdict := self._of_other_code.compare(record), Differs | Undecided):
             self._warn_of_edit(verdict.names, record.position.step)
 
-    def _compare_samples(self, summary: StepSummary) -> None:
-        if names := list(old_samples.differing(self._old_of_other_code, summary)):
-            self._warn_of_edit(names, summary.position.step)
-        if names := list(old_samples.differing(self._old, summary)):
-            raise GangFailedError(
-                f"step {summary.position.step - 1} ran again, and {some_of(names)} came out differently than "
-                "under Drumline 0.3.0. Its checkpoint may lack state that 0.3.0 did not save, or a file that "
-                "set-up reads has changed. The checkpoint is kept. Start a new run, or pass "
-                "deterministic=False to go on with other bits"
-            )
-
     def _warn_of_edit(self, names: list[str], step: int) -> None:
         self._warn(
             "edited",
@@ -217,9 +200,7 @@ class RepeatCheck:
     def _has_code_of(self, stored: StoredSummaries) -> bool:
         library = self._session.modules
         is_edited = any(
-            # Up to 0.4.0 it was a digest of the module's bytes.
-            not library or old not in (_code_of(library.find(name)), library.digest(name))
-            for name, old in stored.modules.items()
+            not library or old != _code_of(library.find(name)) for name, old in stored.modules.items()
         )
         return self._code is not None and stored.code == self._code and not is_edited
 

@@ -1,7 +1,6 @@
 """Any text that the loop carries may be a secret, so checkpoints have them in one encrypted table."""
 
 import datetime
-import hashlib
 import io
 import pickle
 import sys
@@ -18,7 +17,7 @@ from drumline.training.member.carried.kinds import contents, extras, kind_of
 from drumline.training.member.state import sealing
 
 TEXTS = frozenset({str, bytes, pickle.PickleBuffer})
-_LABEL, _OLD_LABEL = "the texts of the loop", "a text of set-up"
+_LABEL = "the texts of the loop"
 _NUMBERS = (Number, NoneType, range, np.bool_, np.dtype, np.datetime64)
 _TIMES = (datetime.date, datetime.time, datetime.timedelta)
 _CODE = (type, FunctionType, BuiltinFunctionType, MethodType, ModuleType)
@@ -41,7 +40,6 @@ class Texts:
     def __init__(self) -> None:
         self._by_variable: dict[Hashable, list[Any]] = defaultdict(list)
         self._places: dict[str | bytes, tuple[Hashable, int]] = {}
-        self._by_old_digest: dict[bytes, Any] = {}
 
     def note(self, variable: Hashable, values: Iterable[Any]) -> None:
         for text in (each for each in values if type(each) in (str, bytes) and each):
@@ -63,17 +61,6 @@ class Texts:
             sealing.refuse_for_old_token("the loop carries a text that set-up does not make")
         sealing.require_old_token("the loop carries a text of set-up")
         return [self._by_variable[name][number] for name, number, _ in places]
-
-    def open_old(self, digest: bytes, sealed: bytes) -> Any:
-        """Format 5 sealed each by itself. None if the token was given up, and set-up no longer makes it."""
-        if data := sealing.unseal(sealed, _OLD_LABEL):
-            return pickle.loads(data)
-        if len(self._by_old_digest) != len(self._places):
-            pickles = ((pickle.dumps(text, 5), text) for text in self._places)
-            self._by_old_digest = {hashlib.sha256(data).digest()[:12]: text for data, text in pickles}
-        if digest not in self._by_old_digest:
-            sealing.require_old_token("the loop carries a text that set-up no longer makes")
-        return self._by_old_digest.get(digest)
 
 
 class TextTable:

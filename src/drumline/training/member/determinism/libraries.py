@@ -13,12 +13,11 @@ from drumline.training.member.determinism.compiled_shapes import limit_shapes
 MOST_KERNELS = 256  # For one piece of code. Numbers, and shapes that depend on values, need their own too.
 
 
-def make_libraries_repeat(is_deterministic: bool, began_in: int, is_in_piece: Callable[[], bool]) -> None:
-    if began_in >= 6:  # An earlier run resumes as its own release would have.
-        on_import("torch._dynamo", _keep_compile_options)
-        if is_deterministic:
-            on_import("torch._dynamo", _compile_each_shape)
-            on_import("torch._dynamo", lambda dynamo: limit_shapes(dynamo, is_in_piece))
+def make_libraries_repeat(is_deterministic: bool, is_in_piece: Callable[[], bool]) -> None:
+    on_import("torch._dynamo", _keep_compile_options)
+    if is_deterministic:
+        on_import("torch._dynamo", _compile_each_shape)
+        on_import("torch._dynamo", lambda dynamo: limit_shapes(dynamo, is_in_piece))
     on_import("torch._dynamo", _keep_collectives_uncompiled)
     # TorchScript would rewrite a function after its first calls, and its gradients would round otherwise.
     on_import("torch", lambda torch: torch.jit.set_fusion_strategy([]))

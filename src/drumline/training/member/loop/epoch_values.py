@@ -53,8 +53,6 @@ class EpochValues:
             sealing.refuse_for_old_token("a change in mid-epoch needs the values that the epoch began with")
         if saved.carried and not (first or resumption.saved.artifact.final):
             self._snapshots.marks = None
-            if is_resized:
-                _refuse("its epoch", "began under release 0.3.0. Change the size in a later epoch")
         elif saved.epoch_start and (is_resized or is_edited):
             made = {name: _copy_of(leaves[name]) for name, mark in marks.items() if mark not in first}
             choices = dict(each for mark, each in self._choices.items() if mark not in first)
@@ -70,7 +68,7 @@ class EpochValues:
             self._tracker.carrier.assign({name: choices[name] for name in kept if name in choices})
         if made:
             self._part(leaves, made)
-            self._renew(made, is_resized, bool(saved.made))
+            self._renew(made)
 
     def _rates(self) -> dict[int, tuple[str, float]]:
         """The tables' names and rates, by their marks."""
@@ -108,14 +106,14 @@ class EpochValues:
                 del made[each]
         carrier.assign(variables)
 
-    def _renew(self, made: dict[str, tuple[Any, Any]], is_resized: bool, is_named: bool) -> None:
+    def _renew(self, made: dict[str, tuple[Any, Any]]) -> None:
         carrier = self._tracker.carrier
         leaves = leaves_of(variables := carrier.live_variables(), self._tracker.objects)
         for name, mark in marks_of({name: leaves[name] for name in made if name in leaves}).items():
             value, new = leaves[name].value, made[name][0]
             if mark in self.saved_marks:
                 is_replaced = _replace(leaves[name], *made[name]) or self._give_code(value, new)
-                if not is_replaced and (is_resized or is_named):
+                if not is_replaced:
                     _refuse(name, "cannot be replaced. Compute it inside the batch loop")
         carrier.assign(variables)
 

@@ -17,8 +17,7 @@ class PieceSeeds:
     It runs between pieces, with cold caches, so it skips the libraries' wrappers.
     """
 
-    def __init__(self, keeps_draw: bool) -> None:
-        self._keeps_draw = keeps_draw  # False for runs that began before format 4, whose bits stay.
+    def __init__(self) -> None:
         self._python: Any = vars(random)["_inst"]
         # Its state is all that follows the object's header. `getstate` would make 625 numbers of it.
         whole = (ctypes.c_char * Random.__basicsize__).from_address(id(self._python))
@@ -30,7 +29,7 @@ class PieceSeeds:
         self._torch = getattr(sys.modules.get("torch"), "default_generator", None)
         self._of_python = self._python_state.tobytes(), self._python.gauss_next
         self._of_numpy = mtrand.get_bit_generator()
-        self._with_draw: Any = self._keeps_draw and np.random.get_state(legacy=False)
+        self._with_draw: Any = np.random.get_state(legacy=False)
         self._of_torch = self._torch and self._torch.get_state()
         return self
 
@@ -47,7 +46,7 @@ class PieceSeeds:
     def __exit__(self, *_: object) -> None:
         self._python_state[:], self._python.gauss_next = self._of_python
         mtrand.set_bit_generator(self._of_numpy)
-        if self._with_draw and self._with_draw["has_gauss"]:  # NumPy draws normal numbers in pairs.
+        if self._with_draw["has_gauss"]:  # NumPy draws normal numbers in pairs.
             np.random.set_state(self._with_draw)
         if self._torch:
             self._torch.set_state(self._of_torch)

@@ -78,9 +78,7 @@ class MapReduce:
     its pieces with its own helpers instead.
     """
 
-    def __init__(
-        self, group: CollectiveGroup, purity: Purity, seed: int, keeps_draw: bool, slots: int
-    ) -> None:
+    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int, slots: int) -> None:
         self.is_computing = False
         # Until two replicas of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
@@ -88,7 +86,7 @@ class MapReduce:
         self.purity = purity
         self.findings: defaultdict[str, Findings] = defaultdict(Findings)  # By function.
         self.expects_batch = False  # Whether the last step's batch was given to it.
-        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds(keeps_draw)
+        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds()
         self._member = group.team.index(group.rank)
         # This step's epoch and index, its batch and that batch's columns, until the batch is used.
         self._batch: tuple[tuple[int, int], Rows, Rows] | None = None

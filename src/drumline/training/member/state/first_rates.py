@@ -33,9 +33,7 @@ class FirstRates:
     A new scheduler would compute its rates from those, so that a cosine would stay at 0.
     """
 
-    def __init__(self, keeps_settings: bool) -> None:
-        """A run that began before format 6 kept only the rates."""
-        self._kept = settings_of if keeps_settings else lambda _: SCHEDULED
+    def __init__(self) -> None:
         self._of_set_up: list[tuple[Any, Groups]] = []
         self._put_aside: list[tuple[Any, Groups]] = []  # The other run's, for a scheduler tracked later.
 
@@ -43,7 +41,7 @@ class FirstRates:
         """Call before they are filled."""
         if torch := sys.modules.get("torch"):
             found = (each for each in _inside(objects) if isinstance(each, torch.optim.Optimizer))
-            self._of_set_up = [(each, _settings(each, self._kept(each))) for each in found]
+            self._of_set_up = [(each, _settings(each, settings_of(each))) for each in found]
 
     def settle(self, tracked: Iterable[Any]) -> None:
         """Call after they are filled, with all that is tracked."""

@@ -5,9 +5,7 @@ in a state that neither run has: a cosine that had reached 0 would stay there. S
 start, after the same has been shown to give the saved rate with the earlier constants.
 """
 
-import contextlib
 import copy
-import math
 import sys
 import warnings
 from bisect import bisect_right
@@ -15,7 +13,6 @@ from collections.abc import Hashable
 from typing import Any
 
 from drumline.errors import ResumeError
-from drumline.training.member.carried.arrays import arrays_in
 from drumline.training.member.carried.baseline import Baseline
 from drumline.training.member.carried.kinds import PLAIN
 from drumline.training.member.carried.marks import marks_below
@@ -66,28 +63,12 @@ class Schedulers:
         """Call after each restore, with the checkpoint's `first` and `lambdas`."""
         for path, then in saved.items():
             now = self._first.get(id(scheduler := self._baseline.find(path)), then)
-            for old, new in zip(_joined(then), _joined(now), strict=False):  # 0.6.0 left tensors out.
-                old |= {key: new[key] for key in new.keys() - old.keys() if any(arrays_in(new[key]))}
             has_new_function = path in lambdas and lambdas[path] != self.lambdas.get(path)
             if _is_edited(then, now, has_new_function):
                 _follow(scheduler, ".".join(map(str, path)), then, now)
         for path, marks in self.lambdas.items():
             if lambdas.get(path, marks) != marks:
                 _follow_function(self._baseline.find(path))
-
-    def follow_unrecorded_edits(self) -> None:
-        """For a checkpoint of release 0.4.0. An earlier length counts only if it gives the saved rate."""
-        for path, now in self.first.items():
-            scheduler = self._baseline.find(path)
-            if (then := _with_earlier_lengths(scheduler, now)) != now:
-                restored, steps = _state_of(scheduler), _steps_since(scheduler, now)
-                found = [_stepped(scheduler, restored, each, steps) for each in (now, then)]
-                _load(scheduler, restored)
-                if [each and _rates(each) == _rates(restored) for each in found] == [False, True]:
-                    _follow(scheduler, ".".join(map(str, path)), then, now)
-            # A function that refers to what the loop changes may have had other values at the last step.
-            if self.lambdas.get(path) == _marks_of_functions(scheduler):
-                _follow_function(scheduler)
 
 
 def _is_edited(then: State, now: State, has_new_function: bool) -> bool:
@@ -107,22 +88,6 @@ def _is_edited(then: State, now: State, has_new_function: bool) -> bool:
             "cannot be known. Make it as for step 0: its state comes back by itself. The checkpoint is kept"
         )
     return False
-
-
-def _with_earlier_lengths(scheduler: Any, now: State) -> State:
-    """Each part's is what was restored, or else where a cosine has the saved rate, or else its own count."""
-    then = copy.deepcopy(now)
-    for part, first in zip(_family(scheduler), then[0], strict=True):
-        for key in first.keys() & {"T_max", "total_iters"}:
-            if (restored := getattr(part, key)) != first[key]:
-                first[key] = restored
-            elif key == "T_max" and part.last_epoch > 0:
-                with contextlib.suppress(ValueError, ZeroDivisionError):
-                    share = (part._last_lr[0] - part.eta_min) / (part.base_lrs[0] - part.eta_min)
-                    first[key] = round(math.pi * part.last_epoch / math.acos(max(2 * share - 1, -1)))
-            elif 0 < part.last_epoch < first[key] and part is _family(scheduler)[-1]:
-                first[key] = part.last_epoch
-    return then
 
 
 def _marks_of_functions(scheduler: Any) -> list[int]:

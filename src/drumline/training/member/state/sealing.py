@@ -33,10 +33,9 @@ def seal(data: bytes, label: str) -> bytes:
     return _CIPHER.encrypt(data, [os.fsencode(label)])
 
 
-def unseal(sealed: bytes, label: str, key: str | None = None) -> bytes | None:
-    """Tries this cluster's token, and then `key` or else the old tokens. None if neither opens it."""
-    others = old_tokens() if key is None else [os.fsencode(key)]
-    for cipher in _CIPHER, *map(_cipher_of, others):
+def unseal(sealed: bytes, label: str) -> bytes | None:
+    """Tries this cluster's token, and then the old tokens. None if none opens it."""
+    for cipher in _CIPHER, *map(_cipher_of, old_tokens()):
         with contextlib.suppress(InvalidTag):
             return cipher.decrypt(sealed, [os.fsencode(label)])
     return None

@@ -73,7 +73,7 @@ class Settings:
         if not wanted.pop(_IS_WHOLE, False):
             wanted |= {key: now.get(key) for key in SETTINGS if key not in IN_FORMAT_6}
         for key, value in changes.items():
-            if key[0] == ENVIRONMENT and isinstance(value, tuple | bytes):  # 0.4.0 stored them as text.
+            if key[0] == ENVIRONMENT and isinstance(value, bytes):
                 name, importer = key[1], changes.get((_IMPORTER, key[1]))
                 value = variables.value_to_restore(name, value, self._first.get(key), is_new_run, importer)
                 wanted[key] = value

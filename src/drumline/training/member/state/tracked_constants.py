@@ -1,7 +1,4 @@
-"""The numbers and texts in tracked state that set-up made and nothing changed, such as an optimiser's rate.
-
-A checkpoint holds them with the rest of that state, but an edit or another size must take effect.
-"""
+"""The numbers and texts in tracked state, of which `init_from` must not replace those that are constants."""
 
 import time
 from collections.abc import Hashable, Iterator
@@ -36,23 +33,6 @@ def _is_a_time(value: Any) -> bool:
     if type(value) is float and 0 <= time.monotonic() - value < 1:
         return True
     return type(value) in (int, float, np.float64) and time.time() - 86_400 < value <= time.time()
-
-
-def renew(saved: Any, then: Constants, now: Constants) -> list[Path]:
-    """Where a checkpoint's state is as set-up made it `then`, give it what set-up makes `now`."""
-    renewed: list[Path] = []
-    edited = {path: each for path, each in now.items() if repr(then.get(path, ...)) != repr(each)}
-    for path, held, _ in _containers(saved) if edited else ():
-        new = {at[-1]: each for at, each in edited.items() if at[:-1] == path}
-        if sorted(repr(then.get((*path, key), ...)) for key in new) == sorted(map(repr, new.values())):
-            continue  # Its values have only changed places, as codes do. The weights go by the saved ones.
-        for key, value in new.items():
-            is_there = key in held if isinstance(held, dict) else type(key) is int and key < len(held)
-            is_as_made = repr(held[key] if is_there else ...) == repr(then.get((*path, key), ...))
-            if is_as_made and (is_there or isinstance(held, dict)):
-                held[key] = value
-                renewed.append((*path, key))
-    return renewed
 
 
 def _containers(obj: Any, path: Path = ()) -> Iterator[tuple[Path, Any, list[Hashable]]]:

@@ -48,16 +48,13 @@ def seal(name: str, first: str | None, now: str | None) -> bytes:
 
 def value_to_restore(
     name: str,
-    sealed: tuple[bytes, ...] | bytes,
+    sealed: bytes,
     first: str | None,
     is_new_run: bool,
     importer: str | None = None,
 ) -> str | None:
     """A new run whose set-up gives another value than the saved run's did, such as a new key, keeps it."""
-    by_token, *by_first = sealed if isinstance(sealed, tuple) else (sealed,)
-    # Release 0.5.0 also sealed most under the value that set-up gave them.
-    tries = [sealing.unseal(by_token, name), *(sealing.unseal(each, name, first or "") for each in by_first)]
-    if opened := next(filter(None, tries), None):
+    if opened := sealing.unseal(sealed, name):
         values = msgspec.msgpack.decode(opened)
         saved_first, saved = (None if value is None else os.fsdecode(value) for value in values)
         return first if is_new_run and saved_first != first else saved
@@ -65,6 +62,5 @@ def value_to_restore(
         with contextlib.suppress(ImportError):
             importlib.import_module(importer)
             return os.environ.get(name)
-    if not (is_new_run and by_first):
-        sealing.require_old_token(f"the loop had changed ${name}")
+    sealing.require_old_token(f"the loop had changed ${name}")
     return first

@@ -99,9 +99,9 @@ def check_unnoted(
     dotted = (".".join(map(str, (name, *path))) for path in paths)
     if names := [each for each in dotted if not is_among(each, changed)]:
         raise ResumeError(
-            f"init_from would replace the tracked {some_of(names)}, and run {run} is of a release that did not "
-            "note which values were its constants. To keep this run's value, set it after the call to track. "
-            f"To take the other run's, pass changed={[*changed, *names]} to train"
+            f"init_from would replace the tracked {some_of(names)}, and run {run} is of a release that did "
+            "not note which values were its constants. To keep this run's value, set it after the call to "
+            f"track. To take the other run's, pass changed={[*changed, *names]} to train"
         )
 
 

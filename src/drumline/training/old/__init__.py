@@ -1,1 +1,0 @@
-"""What training needs to go on with earlier releases' runs and checkpoints."""
