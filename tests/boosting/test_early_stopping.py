@@ -77,21 +77,3 @@ def test_xgboost_does_not_guess_which_way_a_custom_metric_improves():
     with pytest.raises(dl.TaskError, match="'precision' is better, with maximize=True"):
         dl.train(fit, workers=1)
     assert dl.train(lambda gang: fit(gang, maximize=True), workers=1).values == [5]
-
-
-def test_a_run_that_began_with_version_1_keeps_its_bins_and_its_rule():
-    def run(rounds, version, **options):
-        def fit(gang):
-            dl.lightgbm.boost.__globals__["VERSION"] = version
-            rows = {
-                part: matrix("lightgbm", *table(part, rank=gang.rank * 2)) for part in ("held", "training")
-            }
-            booster = train_with("lightgbm", gang, FAST, rounds, rows["training"], rows, patience=2)
-            return booster.current_iteration(), booster.predict(table("held")[0]).tolist()
-
-        return dl.train(fit, workers=2, deterministic=False, **options).values[0]
-
-    run(3, version=1, name="old")
-    old, new = run(40, version=1), run(40, version=2)
-    assert run(40, version=2, name="old", resume=True) == old
-    assert new[0] < old[0] == 40 and run(1, version=1) != run(1, version=2)

@@ -21,18 +21,13 @@ def option(library, values):
     return {"feval" if library == "lightgbm" else "custom_metric": metric}
 
 
-def run(library, make_values, workers=3, version=2, patience=None):
+def run(library, make_values, workers=3, patience=None):
     """The values of "own" by round. `make_values` gets the gang and the held rows."""
 
     def fit(gang):
         training, held = (matrix(library, *table(part, rank=gang and gang.rank)[:2], None) for part in ENDS)
         own = option(library, make_values(gang, held))
-        scope = dl.lightgbm.boost.__globals__
-        scope["VERSION"] = version
-        try:
-            return train_with(library, gang, SMALL[library], 3, training, {"held": held}, patience, **own)
-        finally:
-            scope["VERSION"] = 2
+        return train_with(library, gang, SMALL[library], 3, training, {"held": held}, patience, **own)
 
     return (
         dl.train(fit, workers=workers).metrics["held-own"].to_list() if workers else fit(None)[1]["held-own"]
@@ -130,16 +125,3 @@ def test_too_many_rows_are_not_gathered():
 
     with pytest.raises(dl.TaskError, match="no more than 2,999 rows are gathered"):
         dl.train(fit, workers=3)
-
-
-@each_library
-def test_a_run_that_began_with_version_1_gives_a_metric_all_rows(library):
-    reported = run(library, lambda *_: lambda predictions, _: {"own": len(predictions)}, version=1)
-    assert reported == [3000] * 3
-
-
-@each_library
-def test_such_a_run_stops_early_only_by_a_metric_that_is_a_mean(library):
-    run(library, lambda *_: lambda guesses, _: {"own": abs(guesses).mean()}, version=1, patience=2)
-    with pytest.raises(dl.ResumeError, match="chose its best round by the mean of the ranks' 'own'"):
-        run(library, lambda *_: lambda guesses, _: {"own": guesses.max()}, version=1, patience=2)

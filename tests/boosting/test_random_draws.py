@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from tests.boosting.comparing import assert_equal, both, lgb, xgb
+from tests.boosting.comparing import assert_equal, both, xgb
 from tests.training.programs import crash_once_saved
 
 pytestmark = [pytest.mark.usefixtures("connected"), pytest.mark.filterwarnings("ignore::UserWarning")]
@@ -52,25 +52,6 @@ def test_a_metric_that_would_make_dart_drop_trees_is_refused(more):
     params = DART | {"objective": squared_error, "metric": "l2" if more else "auc"}
     with pytest.raises(dl.TaskError, match="leave train_set out of valid_sets"):
         both("lightgbm", params, "mixed binary", rounds=3, sets=("training",), **more)
-
-
-def test_a_dart_run_that_an_earlier_release_ruined_is_not_continued():
-    def fit(gang, rounds):
-        x = np.random.default_rng(0).normal(size=(500, 3))
-        dl.lightgbm.train(
-            gang, DART | {"feature_fraction": 0.9}, lgb.Dataset(x, x[:, 0]), rounds, row_by_row=True
-        )
-
-    def as_before(gang):
-        from drumline.boosting import rounds
-
-        asdict = rounds.asdict
-        rounds.asdict = lambda saved: {k: v for k, v in asdict(saved).items() if k != "always_reseeds"}
-        fit(gang, 3)
-
-    dl.train(as_before, workers=1, name="ruined")
-    with pytest.raises(dl.Error, match="Train it anew"):
-        dl.train(lambda gang: fit(gang, 6), workers=1, name="ruined", resume=True)
 
 
 @pytest.mark.parametrize("kind", ["dart", "unbiased"])

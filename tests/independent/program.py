@@ -84,6 +84,7 @@ def training_rows():
 
 
 def fit(options, run, gang):
+    gang.per_process("generation", "say")
     generation = gang.generation + RESUMED * options.resume
     say = functools.partial(note, options.record, run=run, generation=generation, rank=gang.rank)
     weights = np.zeros(40_000)  # Large enough to be stored in a file of its own.

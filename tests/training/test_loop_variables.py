@@ -185,7 +185,7 @@ def test_a_copy_stays_with_whatever_else_set_up_made_of_the_step():
         assert train(fit, fit.__name__)[0] == list(range(12))
 
 
-def test_a_copy_of_the_generation_stays_new_and_other_numbers_come_back():
+def test_a_copy_of_the_generation_comes_back_like_any_number():
     def fit(gang):
         first, boost, generation = gang.step, gang.generation / 2, gang.generation
         for epoch in gang.epochs(1):
@@ -194,7 +194,7 @@ def test_a_copy_of_the_generation_stays_new_and_other_numbers_come_back():
                 crash_once_saved(gang, "zero", 4)
         return first, used, generation
 
-    assert train(fit, "zero")[0] == (0, 0.0, 1)
+    assert train(fit, "zero")[0] == (0, 0.0, 0)
 
 
 def test_an_integer_from_set_ups_step_stays_with_all_that_was_made_of_it():

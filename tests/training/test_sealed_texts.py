@@ -159,10 +159,11 @@ def test_a_text_that_set_up_does_not_make_again_needs_the_old_token():
     assert len(train("fresh", 3, make, token="third", old_token="lost")) == 3
 
 
-def test_a_time_a_host_name_or_a_drawn_number_needs_no_old_token():
+def test_a_time_a_declared_host_name_or_a_drawn_number_needs_no_old_token():
     def fit(gang):
         sealing._CIPHER = sealing._cipher_of(str(epochs).encode())
         socket.gethostname = lambda: f"host{epochs}"
+        gang.per_process("host")
         host = socket.gethostname()
         began, shift, seen = datetime.datetime.now(), np.random.default_rng().random(1)[0], set()
         for epoch in gang.epochs(epochs):

@@ -1,6 +1,7 @@
 """A value of set-up is its first one, or is declared, or stops the run by name."""
 
 import os
+import sys
 import threading
 import time
 import timeit
@@ -52,6 +53,10 @@ def test_what_is_declared_stays_new_and_nothing_else_does():
 TOKEN = "first"
 
 
+def read_global():
+    return TOKEN
+
+
 def test_a_name_begins_at_a_variable_or_a_global():
     def differing(*names):
         def made(text):
@@ -65,6 +70,25 @@ def test_a_name_begins_at_a_variable_or_a_global():
     assert differing() == ["TOKEN", "fit.config.token", "fit.token"]
     assert differing("token") == differing("fit.token") == ["TOKEN", "fit.config.token"]
     assert differing("config.token", "TOKEN") == differing("config", "TOKEN") == ["fit.token"]
+
+
+def test_a_declared_variable_stays_new_for_the_functions_that_read_it():
+    def fit(gang):
+        gang.per_process("token", "pair.0", "settings.TOKEN")
+        token, pair = f"token {gang.generation}", (gang.generation, gang.generation)
+        settings = sys.modules[__name__]
+        settings.TOKEN = token
+
+        def read():
+            return token, pair, read_global()
+
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "closure", 4)
+                seen = read()
+        return seen
+
+    assert train(fit, "closure", 1).values == [("token 1", (1, 0), "token 1")]
 
 
 @pytest.mark.parametrize("call", ["a value", "in the loop"])
