@@ -91,4 +91,4 @@ def test_none_is_left_by_a_restart_a_refused_resume_or_a_retry(make_cluster, tmp
     made_up = fetched, *first.values(), *second.values(), *third.values()
     traces = [trace for secret in made_up for trace in traces_of(secret)]
     assert [name for name, data in places.items() if any(each in data for each in traces)] == []
-    assert "changed=['fit.key', 'fit.sessions', 'fit.short']" in done[1].output
+    assert "changed=['fit.dsn', 'fit.key', 'fit.sessions', 'fit.short']" in done[1].output

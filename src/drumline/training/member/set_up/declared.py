@@ -1,31 +1,40 @@
 """Takes what `gang.per_process` names out of the comparison of two records of set-up."""
 
-from collections.abc import Collection, Hashable, Iterator
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from types import CellType, ModuleType
+from typing import Any
 
 from drumline.training.member.carried.kinds import Globals
-from drumline.training.member.set_up.record import Node, Record, written_name
+from drumline.training.member.set_up.record import IMMUTABLE, Node, Record, record_of, written_name
 
 Place = tuple[int, Hashable]  # A holder's node, and the step from there.
 
 
-def exempt(record: Record, names: Collection[str]) -> None:
-    """An object is then exempt under its other names too, and so is a variable by every way to it."""
-    places = {place for name in names for place in _named(record, name)}
-    if not places:
-        return
-    spaces = _namespaces(record)
-    of_modules = {(spaces[holder], step) for holder, step in places if holder in spaces}
-    places |= {(holder, step) for holder in spaces for space, step in of_modules if spaces[holder] == space}
-    for index in {record.nodes[holder].edges.get(step, 0) for holder, step in places} - {0}:
-        record.nodes[index] = Node(record.nodes[index].cls, "exempt", "", {}, 0, None)
+def exempt(record: Record, names: Collection[str], unread: Mapping[str, Any] = {}) -> None:
+    """What is named is exempt by every way to it.
+
+    `unread` has the variables that no code reads again. No record has them, but a name may begin with one.
+    """
+    words = {word for name in names for word in name.split(".")[:2]}
+    beside = record_of({root: obj for root, obj in unread.items() if root.partition(".")[2] in words})
+    slots, objects = set(), set()
+    for each in record, beside:
+        for holder, step in [place for name in names for place in _named(each, name)]:
+            slots.add((_identity(each.objects[holder]), step))
+            if each.nodes[index := each.nodes[holder].edges[step]].kind not in IMMUTABLE:
+                objects.add(id(each.objects[index]))
+    for node, holder_object in zip(list(record.nodes), record.objects, strict=True):
+        identity = _identity(holder_object)
+        for step, index in node.edges.items():
+            if (identity, step) in slots or id(record.objects[index]) in objects:
+                record.nodes[index] = Node(record.nodes[index].cls, "exempt", "", {}, 0, None)
 
 
 def _named(record: Record, name: str) -> Iterator[Place]:
     """A name begins with a tracked name, a global, or a variable with or without its function."""
     yield from _below(record, 0, name)
-    for holder in _namespaces(record):
-        if type(record.objects[holder]) is Globals:
+    for holder, obj in enumerate(record.objects):
+        if type(obj) is Globals:
             yield from _below(record, holder, name)
     for root, index in record.nodes[0].edges.items():
         function, _, variable = str(root).partition(".")
@@ -55,10 +64,8 @@ def _closures_over(record: Record, variable: str, value: object) -> Iterator[int
                 yield holder
 
 
-def _namespaces(record: Record) -> dict[int, int]:
-    """By node: the id of a module's variables, to which the module and each of its functions lead."""
-    return {
-        index: id(obj.namespace if type(obj) is Globals else vars(obj))
-        for index, obj in enumerate(record.objects)
-        if issubclass(type(obj), Globals | ModuleType)
-    }
+def _identity(holder: Any) -> int:
+    """A module and each of its functions lead to the same variables."""
+    if type(holder) is Globals:
+        return id(holder.namespace)
+    return id(vars(holder) if issubclass(type(holder), ModuleType) else holder)

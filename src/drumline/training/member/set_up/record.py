@@ -39,7 +39,7 @@ _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
 _WRAPPED = "connect", "stat", "lstat", "access", "readlink", *STEADY_CLOCKS
 _WRAPPERS = [f"builtins:function {name}" for name in _WRAPPED]
-_IMMUTABLE = ("value", "link", "fixed")
+IMMUTABLE = ("value", "link", "fixed")
 
 
 class Node(NamedTuple):
@@ -140,7 +140,7 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
         if pair.first is None or pair.now is None or not (one and other) or one.cls != other.cls:
             differing.append(pair)
             continue
-        if one.kind not in _IMMUTABLE:
+        if one.kind not in IMMUTABLE:
             if pair.first in partners or pair.now in taken:
                 if partners.get(pair.first) != pair.now:
                     differing.append(pair)
