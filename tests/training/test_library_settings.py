@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.runtime.variables.library_settings import NEWEST_LISTED, SETTINGS
+from drumline.runtime.variables.library_settings import NEWEST_LISTED
 from drumline.training.member.map_reduce.libraries import refuse_newer_releases
 from drumline.training.member.map_reduce.memory import UnmirroredError
 from tests.training.programs import crash_once_saved
@@ -68,6 +68,8 @@ def test_a_restart_has_the_first_starts_settings(connected, where):
 
 def test_each_setting_takes_what_it_gave(connected):
     def fit(gang):
+        from drumline.runtime.variables.library_settings import SETTINGS
+
         for (name, _), setting in SETTINGS.items():
             value = setting.read(module := __import__(name))
             if setting.write:

@@ -76,7 +76,9 @@ def test_none_is_left_by_a_restart_a_refused_resume_or_a_retry(make_cluster, tmp
         submit(second, 2),
         submit(third := planted(), 2, "--redo=program", "--redo=model"),
     ]
-    assert done[0].returncode == 0 and all("changed=[" in each.output for each in done[1:])
+    assert done[0].returncode == 0
+    for each in done[1:]:
+        assert "changed=[" in each.output, each.output
     commands = "logs j1", "logs j2", "events", "runs --json", "status --json"
     places = {each: cluster.cli(*each.split()).output.encode() for each in commands}
     places["submit"] = "".join(each.output for each in done).encode()
