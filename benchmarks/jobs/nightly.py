@@ -109,6 +109,7 @@ def main() -> None:
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
+    parser.add_argument("--scatter", action="store_true", help="shuffle=True in place of blocks")
     parser.add_argument("--peak", action="store_true", help="also report the most bytes stored or spilled")
     for field, kind in Size.__annotations__.items():
         parser.add_argument(f"--{field}", type=kind, help="instead of the size's")
@@ -116,7 +117,7 @@ def main() -> None:
     size = SIZES[args.size]._replace(**{f: getattr(args, f) for f in Size._fields if getattr(args, f)})
     logs = nightly_logs(args.data, size.gb, args.seed)
     arguments = [str(logs), f"--workers={size.workers}", f"--epochs={args.epochs}"]
-    arguments += ["--materialize"] * args.materialize
+    arguments += ["--materialize"] * args.materialize + ["--scatter"] * args.scatter
 
     @contextlib.contextmanager
     def used_cluster() -> Iterator[float]:

@@ -168,7 +168,7 @@ def rows_for(args: argparse.Namespace) -> dl.Dataset:
 
 def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.train) -> dl.Result:
     function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then)
-    options = {"replicas": args.replicas} if args.replicas > 1 else {}
+    options = {"replicas": args.replicas, "shuffle": args.shuffle}
     return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
 
 
@@ -212,6 +212,9 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=512)
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
     parser.add_argument("--pieces", action="store_true", help="call map_reduce in place of all_reduce")
+    parser.add_argument(
+        "--scatter", dest="shuffle", action="store_const", const=True, default="blocks", help="shuffle=True"
+    )
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--slots", type=int, default=1, help="for each worker")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
@@ -234,7 +237,7 @@ def main() -> None:
     marks = {"connected": connected, "listed": time.time()}
     if args.steps:
         function = partial(first_steps, epochs=args.epochs, steps=args.steps, batch_size=args.batch)
-        result = dl.train(function, rows, workers=args.workers)
+        result = dl.train(function, rows, workers=args.workers, shuffle=args.shuffle)
         marks |= {"first step": (first := float(np.mean(result.values))), "end": time.time()}
         if timeline:
             timeline.report(marks)

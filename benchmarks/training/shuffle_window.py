@@ -31,7 +31,7 @@ from benchmarks.harness import local_cluster, status
 from drumline.data import block_stream as feed
 from drumline.training.loader import service
 from drumline.training.loader.assignment import assign
-from drumline.training.loader.blocks import encode, read_note
+from drumline.training.loader.blocks import encode, encode_with_labels, read_note
 from drumline.training.loader.locator import Locator
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
@@ -96,7 +96,7 @@ LABEL_DESIGNS = [
 
 def blocks_of(design: Design, labels: np.ndarray) -> list[list[Block]]:
     def block(part: np.ndarray) -> Block:
-        seen = read_note(encode(pl.DataFrame({"y": part}))[1])[1] if design.sees_labels else ()
+        seen = read_note(encode_with_labels(pl.DataFrame({"y": part}))[1])[1] if design.sees_labels else ()
         return Block(len(part), design.partition_bytes, seen)
 
     return [[block(part)] for part in np.split(labels, PARTITIONS)]
@@ -220,9 +220,13 @@ def reading(workers: int) -> None:
                 partial(Rules, buffer_bytes=int(buffer_mb * MB), ranges_per_buffer=runs, chunk_bytes=0),
             ):
                 cpu_s = -sum(sum(node.cpu_times()[:2]) for node in nodes)
-                paced = dl.train(partial(read_only, size=512, work_s=300e-6), data, workers=workers).values
+                paced = dl.train(
+                    partial(read_only, size=512, work_s=300e-6), data, workers=workers, shuffle="blocks"
+                ).values
                 cpu_s += sum(sum(node.cpu_times()[:2]) for node in nodes)
-                flat_out = dl.train(partial(read_only, size=8192, work_s=0), data, workers=workers).values
+                flat_out = dl.train(
+                    partial(read_only, size=8192, work_s=0), data, workers=workers, shuffle="blocks"
+                ).values
             between_us = np.mean([between_s / steps for _, between_s, steps in paced]) * 1e6
             cpu_per_gb, rate = cpu_s / (4 * workers * 0.076), 3 * 76 / flat_out[0][0]
             print(f"| {buffer_mb} | {runs} | {between_us:.1f} | {cpu_per_gb:.2f} | {rate:.0f} |", flush=True)

@@ -48,4 +48,6 @@ if __name__ == "__main__":
     args = arguments()
     dl.connect()
     rows = feature_rows(args.data)
-    report(dl.train(partial(fit, epochs=args.epochs), rows, workers=args.workers, name="nightly"))
+    train = partial(fit, epochs=args.epochs)
+    # The rows have been shuffled by trip, so training may start on the first.
+    report(dl.train(train, rows, workers=args.workers, name="nightly", shuffle="blocks"))

@@ -15,7 +15,9 @@ args = arguments()
 @dl.step(repeatable=True)
 def train():
     fn = partial(fit, epochs=args.epochs)
-    return dl.later(dl.train, fn, feature_rows(args.data), workers=args.workers, name="nightly")
+    return dl.later(
+        dl.train, fn, feature_rows(args.data), workers=args.workers, name="nightly", shuffle="blocks"
+    )
 
 
 @dl.step(repeatable=True)

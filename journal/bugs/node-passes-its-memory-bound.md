@@ -1,6 +1,6 @@
 # A node can pass its memory bound
 
-**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are five causes, and two are mended. Figures are in MiB, from single runs that sampled each process.
+**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are five causes. Figures are in MiB, from single runs that sampled each process.
 
 ## A lent slot holds two workers: mended
 
@@ -24,18 +24,22 @@ A node with two ranks and a relay fell from 207 to 189. Nothing enforces the bou
 
 **Test.** `tests/node/test_shared_pages.py`, and the checker of every random fault run.
 
-## Ranks that share slots: open
+## Ranks that share slots: mended where the store is large enough
 
-Seed 91010 puts four ranks on a node of two slots. Those and the relay took 325 with no executor at all, and 377 with two. Having a waiting rank give back its freed memory gained nothing: the peak was 372 MB with and without. Eight ranks may share a slot, and eight interpreters do not fit in 150. Only giving up `min_workers`, or one process for several ranks, would keep the bound.
+Seed 91010 puts four ranks on a node of two slots. Those and the relay took 325 with no executor at all, and 377 with two. Having a waiting rank give back its freed memory gained nothing: the peak was 372 MB with and without. Eight ranks may share a slot, and eight interpreters do not fit in 150.
 
-## A function's first frame: open
+Each rank without a slot now takes 75 out of the store before it starts: pinned extents whose pages go back to the kernel. The arena's file grows by that much, so executors see that they may not borrow it. A measured size was not used, since a rank is still small when it must take its room. The driver lets no more ranks share a slot than it and its part of the store can hold. That counts two for the slot itself, or no gang could share slots on small stores. So a store with under 100 for each extra rank gives less than they need, and executors on lent slots can then pass the bound. That rest is open.
+
+## A function's first frame: mended
 
 A node of one slot held 179 beside its store while a function made 1,000 rows of each. The function's first frame has 8 KiB, and it returned 54 MiB for that. Later frames are sized by that growth. With a first frame of 1 KiB the peak was 151.
 
-That was not kept. It only moves the growth at which the bound is passed, it would cut small tables that functions get whole today, and it alters the blocks of runs that must resume.
+Any size in bytes only moves the growth at which the bound is passed, so the first frame now has one row. What frames under 8 KiB return sizes only the next one. Otherwise a function with a result of a fixed size would keep its frames tiny for good. A record of version 7 keeps the old frames.
 
-## A whole block: open
+## A whole block: mended
 
 A function that must get a block of 200 MB whole holds 500 MB, since merging its frames takes a copy. Even without the copy, the block is larger than the bound.
 
-**Tests.** Expected failures: `tests/data/engine/test_node_memory.py`, and `test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory` in `tests/data/test_one_value.py`. `tests/faults/test_seed_91010.py` checks that seed's other promises, and lets a node pass the bound only by 75 MB for each of its ranks without a slot.
+A block now takes twice what it has over 32 out of the store, before it grows, and is refused if the store cannot give that. It asks for its planned size at once and holds nothing while it waits, so no two blocks wait for each other. One that expressions widen past that size asks again, and what it has read is not counted while it waits. That rest is open.
+
+**Tests.** `tests/data/engine/test_node_memory.py`, `test_taken_room.py` beside it, and `tests/faults/test_seed_91010.py`, which no longer has a tolerance.

@@ -1,7 +1,6 @@
 """A dataset has the same rows whatever else its query uses, and a function gets the frames it is promised."""
 
 import datetime as dt
-import itertools
 import random
 
 import numpy as np
@@ -11,10 +10,6 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline import linux
-from drumline.data.operators import steps
-from drumline.data.operators.allocators import SLOT_BYTES
-from drumline.data.planner import sizes
 
 pytestmark = pytest.mark.usefixtures("connected")
 c = pl.col
@@ -99,19 +94,6 @@ def test_shared_blocks_stay_whole_and_apart():
     rows = dl.concat([dl.range(1_500_000, blocks=1), dl.range(20, blocks=2)])
     heights = dl.concat([rows.map_batches(height), rows.map_batches(height)]).collect()
     assert heights["len"].to_list() == [1_500_000, 10, 10] * 2
-
-
-def test_a_block_that_is_larger_than_a_store_reaches_a_function_whole():
-    rows = dl.range(count := sizes.KEY_BYTES // 7, blocks=1)
-    assert rows.map_batches(height).collect().item() == count
-    assert rows.with_columns(c("id") + 1).map_batches(lambda frame: frame).materialize().count() == count
-
-
-def test_a_block_that_the_machine_cannot_hold_is_refused(monkeypatch):
-    monkeypatch.setattr(steps, "usable_memory_bytes", lambda: 8 * sizes.KEY_BYTES)
-    frames = itertools.repeat(pl.select(pl.int_range(sizes.KEY_BYTES // 80)))
-    with pytest.raises(dl.OutOfSpaceError, match="with more blocks"):
-        list(steps.whole_block("f", None, None, frames))
 
 
 USERS = pl.DataFrame({"name": range(1000), "user": -1})
@@ -530,12 +512,6 @@ def test_a_function_that_leaves_objects_has_one_value_or_is_refused():
     assert used.join(used, on="u").count() == 100
     with pytest.raises(dl.PlanError, match="column of Python objects"):
         matches(used)
-
-
-@pytest.mark.xfail(strict=True, reason="a whole block is held whatever its size, and merging it takes a copy")
-def test_a_function_that_gets_a_large_block_keeps_to_its_slots_memory():
-    held = dl.range(25_000_000, blocks=1).map_batches(lambda _: pl.select(linux.anonymous_bytes()))
-    assert held.collect().item() <= SLOT_BYTES
 
 
 @pytest.mark.parametrize("schema", [None, {"id": pl.Int64, "shape": pl.Object}])

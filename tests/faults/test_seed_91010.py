@@ -2,16 +2,14 @@
 
 import pytest
 
-from tests.faults.checkers import BY_SHARING
 from tests.faults.random_runs import run_seed
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
 
 
 @pytest.mark.timeout(1500)  # Twice 20 epochs take over 6 minutes on a loaded host.
-def test_a_crowded_gang_breaks_no_promise_but_by_the_memory_of_ranks_without_slots(small_logs, tmp_path):
+def test_a_crowded_gang_breaks_no_promise(small_logs, tmp_path):
     if not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     outcome = run_seed(91010, prepare(small_logs, tmp_path, **RESIZING), tmp_path)
-    # That bug is open. Samples can miss it here, so `test_node_memory.py` has its strict expected failure.
-    assert [each for found in outcome.problems.values() for each in found if BY_SHARING not in each] == []
+    assert [each for found in outcome.problems.values() for each in found] == []

@@ -42,7 +42,10 @@ def observe():
     }
     if importlib.util.find_spec("torch"):
         runs["torch"] = draw, dl.range(13)
-    return {name: dl.train(fit, rows, workers=2, seed=7).values for name, (fit, rows) in runs.items()}
+    return {
+        name: dl.train(fit, rows, workers=2, seed=7, shuffle="blocks").values
+        for name, (fit, rows) in runs.items()
+    }
 
 
 if __name__ == "__main__":

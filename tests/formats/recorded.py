@@ -1,6 +1,6 @@
 """Datasets whose blocks some release has cut or ordered otherwise than the one before.
 
-`dataset-record-7-NAME.bin` is what `python -m tests.formats.recorded` wrote under release 0.7.0.
+`dataset-record-7-NAME.bin` is what `record_of` gave under release 0.7.0, and running this wrote that of 8.
 Changing a dataset outdates its file.
 """
 
@@ -16,12 +16,17 @@ from drumline.data.planner import record
 c = pl.col
 
 
-def record_of(plan, saved=None):
+def record_of(plan, saved=None, scatter_seed=None):
     session = dl.connect()
 
     async def make_all():
         stream = await open_block_stream(
-            session, plan, lambda frame: ([frame["id"].to_numpy()], b""), "rows", saved
+            session,
+            plan,
+            lambda frame: ([frame["id"].to_numpy()], b""),
+            "rows",
+            saved,
+            scatter_seed=scatter_seed,
         )
         try:
             stream.want(partitions := range(await stream.start()))
@@ -127,6 +132,14 @@ def sorted_for_a_function():
     return keyed.sort("id", descending=True).map_batches(lambda frame: frame, schema=keyed.schema)
 
 
+def scattered():
+    return (
+        dl.range(2_000_000)
+        .map_batches(lambda frame: frame.with_columns(rows=frame.height))
+        .select(c("id") + c("rows"))
+    )
+
+
 DATASETS = {
     "grown": grown,
     "uneven": uneven,
@@ -144,6 +157,4 @@ def kept(name, version=7):
 
 if __name__ == "__main__":
     with dl.connect(nodes=1, slots=2):
-        for name, make in DATASETS.items():
-            if not (path := kept(name, record.VERSION)).exists():
-                path.write_bytes(record_of(make().plan))
+        kept("scattered", record.VERSION).write_bytes(record_of(scattered().plan, scatter_seed=7))

@@ -14,6 +14,7 @@ def test_a_recorded_plan_gives_what_it_gave_when_it_was_new(connected, monkeypat
     monkeypatch.setattr(
         service, "Rules", lambda *terms: read_header(kept["header"].encode(), Rules(*terms))[0]
     )
+    monkeypatch.setattr(service, "encode", service.encode_with_labels)  # As for a run of that release.
     # The floats are means of gradients over two batches, which are now weighted by the loop.
     kept["runs"]["torch"] = [[each for each in seen if type(each) is int] for seen in kept["runs"]["torch"]]
     found = observe()

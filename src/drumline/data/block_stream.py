@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 
 from drumline.data import origins
@@ -14,16 +15,20 @@ from drumline.data.null_columns import NullColumns, Retyper
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
 from drumline.data.planner import record
+from drumline.data.planner.flow import Flow
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
+from drumline.data.planner.record import version_of
+from drumline.data.planner.shuffles import ShufflePlanner
 from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session import Session
 
-__all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream"]
+__all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream", "version_of"]
 
 LAST = "last"
+SCATTER_SEED = "scatter seed"  # A choice in the record of a stream whose rows are scattered.
 PARTITIONS_PER_CHECK = 256
 PARTITIONS_FOR_TYPES = 32  # At a time, from all over the dataset, while a column has had only nulls.
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
@@ -37,8 +42,9 @@ async def open_block_stream(
     saved: bytes | None,
     compress: Compressor | None = None,
     retype: Retyper | None = None,
+    scatter_seed: int | None = None,
 ) -> "BlockStream":
-    """Lists the input. `name` is unique in the job.
+    """Lists the input. `name` is unique in the job. With `scatter_seed`, the rows come in a random order.
 
     With `saved`, the saved inputs and choices are used, and each block must match its saved digest.
     """
@@ -48,6 +54,8 @@ async def open_block_stream(
     stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known, retype)
     if origin:
         stream.choose(origins.CHOICE, origin)
+    if known is None and scatter_seed is not None:
+        stream.choose(SCATTER_SEED, scatter_seed)
     return stream
 
 
@@ -214,6 +222,8 @@ class BlockStream(Query):
     async def _plan(self) -> Stage:
         try:
             flow = await plan_last_stage(self)
+            if SCATTER_SEED in self.saved.choices:
+                flow = await self._scattered(flow, self.saved.choices[SCATTER_SEED])
             for lazy in {stage: None for branch in flow.branches for stage in branch.whole if stage.is_lazy}:
                 await self.measure(lazy)  # A gang's first rows come from all buckets.
             partitions = sum(len(branch.inputs) for branch in flow.branches)
@@ -229,8 +239,17 @@ class BlockStream(Query):
         self.want(self._wanted)
         return self._stage
 
+    async def _scattered(self, flow: Flow, seed: int) -> Flow:
+        # The key has the seed, so that no outputs of another seed are adopted.
+        planner = ShufflePlanner(
+            self, f"scatter {seed}", not flow.has_unknown_size, calls_functions(self.pinned.plan)
+        )
+        return replace(await planner.scatter(flow, seed), labels=("mix",))
+
     def _only_converts(self, stage: Stage) -> bool:
-        """Whether it reads materialized rows, and is sure to make the same of them every time."""
+        """Whether it reads scattered or materialized rows, and is sure to make the same of them again."""
+        if SCATTER_SEED in self.saved.choices:
+            return True
         reads_stored_rows = len(self.stages) == 1 and all(needs.tasks for needs in stage.needs)
         return reads_stored_rows and not calls_functions(self.pinned.plan)
 

@@ -32,6 +32,7 @@ class Keep(IntEnum):
     REREAD = 4  # Ranges of other nodes' rows that each epoch reads here: dropped, not spilled.
     VALUE = 5
     ROWS = 6
+    ROOM = 7  # No object, and no pages: it stands for memory that a worker holds.
 
 
 class UnreadableError(Error):
@@ -167,6 +168,19 @@ class Reserve(Request[Place | None], id=606):
     size: int
     keep: Keep
     memory_only: bool
+
+
+class TakeRoom(Request[int], id=637):
+    """Returns the bytes taken, which the handle holds. Raises `OutOfSpaceError` if `least` cannot be had.
+
+    It waits for `wanted` while others hold room that they will give back, unless it `is_lasting`.
+    """
+
+    client: int
+    handle: int
+    least: int
+    wanted: int
+    is_lasting: bool
 
 
 class Seal(Request[ObjectInfo], id=607):

@@ -177,10 +177,17 @@ class Store(ObjectReader):
         return self._view(self._pin(partial(m.Pin, name=name, sources=list(sources), keep=keep))[1])
 
     def untouched_bytes(self) -> int:
-        """How much of the arena takes no memory. 0 if that is not known."""
+        """How much of the arena takes no memory, and is no worker's room. 0 if that is not known."""
         if (pins := self._open_pins) is None or pins.arena_fd is None:
             return 0
-        return (status := os.fstat(pins.arena_fd)).st_size - status.st_blocks * 512
+        status, capacity = os.fstat(pins.arena_fd), self._node.store_capacity
+        taken_bytes = status.st_size - capacity
+        return capacity - taken_bytes - status.st_blocks * 512
+
+    def take_room(self, least: int, wanted: int, is_lasting: bool = False) -> tuple[int, Callable[[], None]]:
+        """For this process's own memory. Returns the bytes, and what gives them back. See `TakeRoom`."""
+        handle, size = self._pin(partial(m.TakeRoom, least=least, wanted=wanted, is_lasting=is_lasting))
+        return size, partial(self._pins.release, handle)
 
     def holds(self, name: str) -> bool:
         try:

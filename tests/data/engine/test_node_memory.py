@@ -29,10 +29,7 @@ def own_nodes_mb(pid=0):
     return sum(int(text.partition("Pss_Anon:")[2].split()[0]) for text in texts) >> 10
 
 
-FIRST_FRAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first frame has 8 KiB")
-
-
-@pytest.mark.parametrize("times", [10, pytest.param(4000, marks=FIRST_FRAME)])
+@pytest.mark.parametrize("times", [10, 4000])
 def test_a_function_that_expands_its_rows_keeps_to_the_bound(times):
     def expand(frame):
         ids = frame.select(id=pl.int_ranges(pl.col("id") * times, (pl.col("id") + 1) * times)).explode("id")
@@ -42,7 +39,6 @@ def test_a_function_that_expands_its_rows_keeps_to_the_bound(times):
     assert dl.range(2000).map_batches(expand).select(pl.max("mb")).collect().item() <= BOUND_MB
 
 
-@FIRST_FRAME
 def test_a_function_that_expands_its_rows_before_a_shuffle_keeps_to_the_bound(one_slot, tmp_path):
     run, _ = cases(tmp_path, 10_000_000)["expand"]
     node = one_slot.pid("n0")
@@ -55,21 +51,19 @@ def test_a_function_that_expands_its_rows_before_a_shuffle_keeps_to_the_bound(on
             running.result()
 
 
-SHARING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank is a process")
+def test_more_ranks_than_a_slot_and_its_store_can_hold_are_refused():
+    with pytest.raises(dl.GangRefusedError):
+        dl.train(lambda gang: None, workers=8, min_workers=1)
 
 
-@pytest.mark.parametrize("workers", [1, pytest.param(8, marks=SHARING)])
-def test_ranks_that_share_a_slot_keep_to_the_bound(workers, monkeypatch):
-    # Members load the trainers that their program has, and other tests may have imported some here.
-    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+def test_a_block_that_the_store_has_no_room_for_is_refused():
+    with pytest.raises(dl.OutOfSpaceError, match=r"get a block whole.*repartition\(n\)"):
+        dl.range(25_000_000, blocks=1).map_batches(lambda frame: frame.head(1)).collect()
 
-    def fit(gang):
-        for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                pass
-        gang.barrier()
-        mb = own_nodes_mb()
-        gang.barrier()
-        return mb
 
-    assert max(dl.train(fit, dl.range(800), workers=workers, min_workers=1).values) <= BOUND_MB
+def test_a_functions_first_frame_has_one_row_and_a_fixed_result_does_not_keep_frames_small():
+    def summary(frame):
+        return pl.DataFrame({"rows": [frame.height] + [0] * 10_000})
+
+    heights = dl.range(300_000).map_batches(summary).filter(pl.col("rows") > 0).collect()["rows"]
+    assert heights[0] == 1 and heights.sum() == 300_000 and len(heights) < 10

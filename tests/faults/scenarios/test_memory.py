@@ -18,7 +18,21 @@ def test_for_one_epoch_producers_slow_down_and_next_to_nothing_spills(make_clust
     assert run.remade_blocks <= 0.05 * ROWS / BLOCK_ROWS
 
 
-@pytest.mark.parametrize("options", [[], ["--shuffled"]], ids=["mapped", "shuffled"])
+@pytest.mark.parametrize("workers", [3, 5], ids=["a free slot on each node", "one free slot"])
+def test_for_one_scattered_epoch_one_copy_of_the_rows_spills(make_cluster, workers):
+    run = Run(make_cluster(**SIZE), 1, "--scattered", workers=workers).watch()
+    run.check_exact()
+    print(f"{run.spilled:,} spilled")
+    assert run.spilled <= 1.1 * ROWS * ROW_BYTES
+    assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS
+    assert run.remade_blocks <= 0.05 * ROWS / BLOCK_ROWS
+
+
+@pytest.mark.parametrize(
+    "options",
+    [[], ["--shuffled"], ["--scattered"], ["--shuffled", "--scattered"]],
+    ids=["mapped", "shuffled", "mapped and scattered", "shuffled and scattered"],
+)
 def test_for_several_epochs_rows_spill_and_a_worker_killed_for_memory_is_retried(make_cluster, options):
     run = Run(make_cluster(**SIZE), 3, f"--doomed-row={ROWS // 2}", *options).watch()
     run.check_exact()

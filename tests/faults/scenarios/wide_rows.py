@@ -57,6 +57,7 @@ def main():
     parser.add_argument("--workers", type=int, required=True)
     parser.add_argument("--doomed-row", type=int, default=-1)
     parser.add_argument("--shuffled", action="store_true")
+    parser.add_argument("--scattered", dest="shuffle", action="store_const", const=True, default="blocks")
     args = parser.parse_args()
 
     producers = sum(node.slots for node in dl.connect().nodes.values()) - args.workers
@@ -65,6 +66,6 @@ def main():
     data = data.map_batches(lambda frame: widen(frame, args.gates, args.doomed_row))
     data = data.repartition(by="id") if args.shuffled else data
     reader = partial(fit, gates=args.gates, rows=args.rows, epochs=args.epochs, step_s=step_s)
-    result = dl.train(reader, data, workers=args.workers)
+    result = dl.train(reader, data, workers=args.workers, shuffle=args.shuffle)
     assert (sum(result.values) == 1).all(), "some epoch did not have every row exactly once"
     print(f"exact in {result.generations} generations")

@@ -10,7 +10,14 @@ import pytest
 
 from drumline.errors import PlanError
 from drumline.training.loader.arrays import arrange
-from drumline.training.loader.blocks import Records, encode, layout_of, read_note, same_types
+from drumline.training.loader.blocks import (
+    Records,
+    encode,
+    encode_with_labels,
+    layout_of,
+    read_note,
+    same_types,
+)
 
 DAY = dt.datetime(2020, 1, 2, 3, 4, 5)
 COLUMNS = [
@@ -173,7 +180,7 @@ def test_only_columns_that_are_sorted_by_a_label_have_one():
             one_hot=pl.concat_arr(label == n for n in range(5)),
             day=label.cast(pl.Date),
         )
-        return {each.column: each.middle for each in read_note(encode(frame)[1])[1]}
+        return {each.column: each.middle for each in read_note(encode_with_labels(frame)[1])[1]}
 
     first, second = labels(0), labels(5000)
     assert {name for name in first.keys() & second if first[name] != second[name]} == {

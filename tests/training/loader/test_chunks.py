@@ -8,7 +8,7 @@ from drumline.data.block_stream import Block
 from drumline.data.operators.work import Chunking, Output, Part
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.training.loader import chunks
-from drumline.training.loader.blocks import encode
+from drumline.training.loader.blocks import encode_with_labels
 from drumline.training.loader.plan import Rules
 
 RULES = Rules(1, 0, True, chunk_bytes=8192)
@@ -29,7 +29,7 @@ IDS = np.arange(10_001)
     ],
 )
 def test_any_range_comes_back(columns, is_compressed):
-    buffers, note = encode(frame := pl.DataFrame(columns))
+    buffers, note = encode_with_labels(frame := pl.DataFrame(columns))
     stored, chunking = chunks.compress(RULES, buffers, note)
     records, data = bytes(buffers[0]), memoryview(b"".join(stored))
     assert (chunking is not None) == is_compressed == (len(data) < len(records))

@@ -3,6 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import polars as pl
@@ -69,7 +70,7 @@ def test_training_begins_before_the_last_partitions_are_made(connected, tmp_path
         return sum(1 for epoch in gang.epochs(1) for _ in epoch.batches(100) if not training.touch())
 
     data = dl.range(6400, blocks=64).map_batches(hold_back_the_last)
-    assert dl.train(fit, data, workers=workers).values == [steps] * workers
+    assert dl.train(fit, data, workers=workers, shuffle="blocks").values == [steps] * workers
 
 
 def test_a_gang_that_takes_most_slots_lets_its_rows_be_made_first(connected, tmp_path, monkeypatch):
@@ -80,7 +81,8 @@ def test_a_gang_that_takes_most_slots_lets_its_rows_be_made_first(connected, tmp
 
     monkeypatch.setattr(coordinator, "HEAD_START", 1e6)
     data = dl.range(200, blocks=200).map_batches(note)
-    assert dl.train(lambda gang: len(list(tmp_path.iterdir())), data, workers=4).values == [200] * 4
+    made = dl.train(lambda gang: len(list(tmp_path.iterdir())), data, workers=4, shuffle="blocks")
+    assert made.values == [200] * 4
 
 
 WIDE_ROWS = """
@@ -110,7 +112,8 @@ WIDE_ROWS = """
                         time.sleep(0.01)
         return [np.concatenate(ids) for ids in seen]
 
-    values = dl.train(fit, dl.range(rows, blocks=rows // 2000).map_batches(widen), workers=2).values
+    data = dl.range(rows, blocks=rows // 2000).map_batches(widen)
+    values = dl.train(fit, data, workers=2, shuffle="scattered" in sys.argv or "blocks").values
     by_epoch = [np.concatenate(ids) for ids in zip(*values)]
     assert all((np.sort(ids) == np.arange(rows)).all() for ids in by_epoch)
     print(json.dumps(xxhash.xxh3_64_hexdigest(np.concatenate(by_epoch))))
@@ -137,12 +140,13 @@ def test_rows_of_ten_times_the_stores_spill_only_if_they_are_read_again(make_clu
 
 @pytest.mark.parametrize("epochs", [1, 2])
 @pytest.mark.parametrize("holds_a_member", [False, True])
-def test_losing_a_machine_with_rows_leaves_the_batches_unchanged(make_cluster, epochs, holds_a_member):
+@pytest.mark.parametrize("way", ["blocks", "scattered"])
+def test_losing_a_machine_with_rows_leaves_the_batches_unchanged(make_cluster, epochs, holds_a_member, way):
     cluster = make_cluster(nodes=4, slots=1, memory="32MB")
-    clean = json.loads(cluster.run(WIDE_ROWS, 160_000, epochs).stdout.splitlines()[-1])
+    clean = json.loads(cluster.run(WIDE_ROWS, 160_000, epochs, way).stdout.splitlines()[-1])
 
     (gate := cluster.work / "gate").touch()
-    program = cluster.start(WIDE_ROWS, 160_000, epochs)
+    program = cluster.start(WIDE_ROWS, 160_000, epochs, way)
     program.wait_for_output("at the gate")
     members = cluster.wait_for_status(
         lambda now: [g["members"] for g in now["gangs"] if g["state"] == "running"]
@@ -179,14 +183,15 @@ def test_resuming_in_mid_epoch_remakes_only_what_is_left(connected, tmp_path):
         crash.write_text("resumable")
 
     data = dl.range(6400, blocks=64).map_batches(note)
-    clean = dl.train(fit, data, workers=2).values
+    train = partial(dl.train, fit, data, workers=2, shuffle="blocks")
+    clean = train().values
     crash.touch()
     with ThreadPoolExecutor(1) as pool, pytest.raises(dl.TaskError):
         pool.submit(crash_once_saved)
-        dl.train(fit, data, workers=2, name="r", checkpoint_every=40)
+        train(name="r", checkpoint_every=40)
     for path in [crash, *made.iterdir()]:
         path.unlink()
-    assert dl.train(fit, data, workers=2, name="r", resume=True).values == clean
+    assert train(name="r", resume=True).values == clean
     assert len(list(made.iterdir())) == 40  # The second window of two.
 
 

@@ -4,12 +4,10 @@ import random
 from collections import namedtuple
 
 import numpy as np
-import polars as pl
 import pytest
 import xxhash
 
 from drumline.training.loader.assignment import assign
-from drumline.training.loader.blocks import encode, read_note
 from drumline.training.loader.labels import Label
 from drumline.training.loader.plan import MB, EpochPlan, Rules
 
@@ -272,12 +270,3 @@ def test_a_window_past_four_billion_rows_gives_each_row_to_one_rank(sizes):
         assert reached[rows.partition] == rows.start
         reached[rows.partition] = rows.stop
     assert set(reached.values()) == {block.rows}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a buffer has 32 ranges of consecutive rows")
-def test_thousands_of_sorted_labels_are_mixed():
-    labels = np.arange(2**18) // 64
-    notes = (read_note(encode(pl.DataFrame({"y": part}))[1])[1] for part in np.split(labels, 32))
-    dataset = [[Block(2**13, 4 * MB, each)] for each in notes]
-    ranks = np.array(streams(whole_plan(Rules(4, 0, True), dataset, 0), dataset))
-    assert len(np.unique(labels[ranks[:, -(2**13) :]])) > 4000  # Of 4,096, in the epoch's last eighth.

@@ -2,7 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import accumulate, pairwise
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import _flat, codec
 from drumline.data.operators.batching import handed_over, rebatched, transform
+from drumline.data.operators.block_room import BlockRoom
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.parcels import Locations, MapOutput, Parcels
@@ -57,7 +58,7 @@ def _scatter(
         return Part(frame.height, len(data), xxhash.xxh3_64_hexdigest(data), coder.id, count), parcels
     heights = np.bincount(targets := np.ascontiguousarray(targets, np.uint32))
     if count > 1:
-        order, columns = _in_bucket_order(targets, heights), frame.get_columns()
+        order, columns = in_bucket_order(targets, heights), frame.get_columns()
         del frame
         # Without its name, which `gather` could take for a pattern.
         frame = pl.DataFrame(
@@ -77,7 +78,7 @@ def _size_of_parcel(parcel: Buffer | list[Buffer]) -> int:
     return sum(map(len, parcel)) if isinstance(parcel, list) else len(parcel)
 
 
-def _in_bucket_order(targets: NDArray[np.uint32], heights: NDArray[np.intp]) -> pl.Series:
+def in_bucket_order(targets: NDArray[np.uint32], heights: NDArray[np.intp]) -> pl.Series:
     """A stable `argsort`, by counting."""
     rows, order = pl.int_range(len(targets), dtype=pl.UInt32, eager=True).to_numpy(), np.empty_like(targets)
     _flat.scatter(rows, targets, (np.cumsum(heights) - heights) * order.itemsize, order)
@@ -199,10 +200,14 @@ class ReducerInput:
 
     def by_keys(self, keys: Keys) -> "Iterator[ReducerInput]":
         """Parts that each fit in a frame, or have a single hash of the keys."""
-        for run in self._by_buckets() if self.bucket_sizes and not self.fits else [self]:
+        for run in self.by_buckets():
             yield from (part for [part] in subdivide([run], [keys], lambda sides: sides[0].fits))
 
-    def _by_buckets(self) -> "Iterator[ReducerInput]":
+    def by_buckets(self) -> "Iterator[ReducerInput]":
+        """Runs of buckets that each fill a block, if it is large and their sizes are known."""
+        if self.fits or not self.bucket_sizes:
+            yield self
+            return
         for run in sizes.runs(self.bucket_sizes, sizes.BLOCK_BYTES):
             start, stop, size = (
                 self.start + run.start,
@@ -335,12 +340,16 @@ class ReadKeys:
                     f"frame holds at most {self.key_limit_bytes // sizes.MIB} MiB. Add a column to `by`, "
                     "select fewer columns, filter that key out, or use group_by."
                 )
-            frame = share.whole()
-            if self.partitions is None or frame.is_empty():
-                yield frame
-                continue
-            targets = spread(hash_keys(frame, keys), self.partitions)
-            frame, start = frame[np.argsort(targets, kind="stable")], 0
-            for rows in np.unique(targets, return_counts=True)[1].tolist():
-                yield frame.slice(start, rows)
-                start += rows
+            with closing(BlockRoom(context.store, "the step after repartition(by=)")) as room:
+                room.hold(share.size)
+                yield from self._cut(share.whole())
+
+    def _cut(self, frame: pl.DataFrame) -> Frames:
+        if self.partitions is None or frame.is_empty():
+            yield frame
+            return
+        targets = spread(hash_keys(frame, self.shuffled.keys), self.partitions)
+        frame, start = frame[np.argsort(targets, kind="stable")], 0
+        for rows in np.unique(targets, return_counts=True)[1].tolist():
+            yield frame.slice(start, rows)
+            start += rows

@@ -1,6 +1,7 @@
 """Steps that need no rows but their own partition's."""
 
 import contextlib
+import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce
@@ -9,16 +10,16 @@ from typing import Any
 import numpy as np
 import polars as pl
 
-from drumline.cgroups import usable_memory_bytes
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
+from drumline.data.operators.block_room import BlockRoom
 from drumline.data.operators.context import Context, Frames
 from drumline.data.planner import sizes
-from drumline.errors import OutOfSpaceError, PlanError, TaskError
+from drumline.errors import PlanError, TaskError
 from drumline.runtime.failures import task_error
 
-# A function's first frame is this small, in case it returns a thousand times as much.
+# What a function returns for less than this may be a fixed amount, so it sizes only the next frame.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
@@ -103,9 +104,10 @@ class CallFunction:
     declared: pl.Schema | None
     keep_frames: bool
     memory: int = 0
+    tries_one_row: bool = True  # Since a row may give any amount. A run of 0.7.0 begins with `TRIAL_BYTES`.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        allowed_bytes, growth = TRIAL_BYTES, 1.0
+        allowed_bytes, growth = None if self.tries_one_row else TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
         for frame in frames:
@@ -114,6 +116,8 @@ class CallFunction:
                     yield from (result.clear() for result in self._call(context, frame))
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
+                if allowed_bytes is None:
+                    allowed_bytes = math.ceil(row_bytes)
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
                 given, largest = frame.slice(start, rows), 1
                 for result in self._call(context, given):
@@ -121,8 +125,12 @@ class CallFunction:
                     yield result
                     del result
                 start += rows
-                growth = max(largest / (given.height * row_bytes), growth)
-                allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
+                latest = max(largest / (given_bytes := given.height * row_bytes), growth)
+                if given_bytes >= TRIAL_BYTES or not self.tries_one_row:
+                    growth = latest
+                # What a function adds to its rows, it usually holds twice on the way.
+                held = 2 * latest - 1 if self.tries_one_row else latest
+                allowed_bytes = min(int(sizes.FRAME_BYTES / held), TRIAL_STEP * max(allowed_bytes, 1))
                 del given
             del frame  # Or it would be held while earlier steps make the next.
 
@@ -201,25 +209,25 @@ class HoldTo:
         return codec.conform(frame, codec.common_schema([schema, own], self.label))
 
 
-def whole_block(label: str, widest_bytes: int | None, context: Context, frames: Frames) -> Frames:
+def whole_block(
+    label: str, widest_bytes: int | None, likely_bytes: int, context: Context, frames: Frames
+) -> Frames:
     """The partition as one frame, unless expressions have widened it past `widest_bytes`."""
     held, size, frames = list[pl.DataFrame](), 0, iter(frames)
-    for frame in frames:
-        size += codec.size_of(frame)
-        held.append(frame)
-        del frame
-        if widest_bytes is not None and size > widest_bytes:
-            yield from handed_over(held)
-            yield from frames
-        elif len(held) > 1 and size > sizes.KEY_BYTES and size > (most := usable_memory_bytes() // 8):
-            raise OutOfSpaceError(
-                f"{label}: it must get a block whole, and one has over {most // sizes.MIB:,} MiB, an eighth "
-                "of the machine's memory. Just before it, put repartition(n) with more blocks, "
-                "repartition(by=) if it needs whole keys, or repartition() if it needs neither."
-            )
-    if held:
-        held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
-        yield held.pop()
+    with contextlib.closing(BlockRoom(context.store, label)) as room:
+        for frame in frames:
+            size += codec.size_of(frame)
+            held.append(frame)
+            del frame
+            if widest_bytes is not None and size > widest_bytes:
+                yield from handed_over(held)
+                break
+            room.hold(size, likely_bytes if size <= likely_bytes else 2 * size, widest_bytes is not None)
+        if held:
+            room.hold(size)
+            held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
+            yield held.pop()
+    yield from frames
 
 
 def note_blocks(is_one_block: bool, context: Context, frames: Frames) -> Frames:

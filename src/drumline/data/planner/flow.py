@@ -58,6 +58,11 @@ class Branch:
             return None
         return max(sizes.KEY_BYTES, WIDENING * max(each.size for each in self.inputs))
 
+    @property
+    def likely_bytes(self) -> int:
+        """Of its largest partition as a frame, which takes a little more than when it is stored."""
+        return max((each.size for each in self.inputs), default=0) * 5 // 4
+
     def tasks(self, length: int) -> Iterator[range]:
         """Runs of its partitions. Each reads only one bucket of a lazy stage, since that lies on one node."""
         places = range(len(self.inputs))
@@ -93,6 +98,12 @@ class Flow:
         return self.properties.keep_frames
 
     @property
+    def has_unknown_size(self) -> bool:
+        """Whether one of its own steps may make any number of rows."""
+        chain = (step for branch in self.branches for step in branch.steps)
+        return "explode" in self.labels or any(isinstance(step, steps.CallFunction) for step in chain)
+
+    @property
     def partitions(self) -> int:
         return sum(len(branch.inputs) for branch in self.branches)
 
@@ -115,7 +126,9 @@ class Flow:
     def with_whole_blocks(self, label: str) -> Self:
         """For a function, after which the frames are its own."""
         branches = tuple(
-            each.then(partial(steps.whole_block, label, each.widest_bytes)) if each.is_blocks else each
+            each.then(partial(steps.whole_block, label, each.widest_bytes, each.likely_bytes))
+            if each.is_blocks
+            else each
             for each in self.branches
         )
         return replace(self, branches=branches).as_blocks(False)

@@ -11,14 +11,14 @@ them. The widest first passes are also merged on the maps' nodes. See journal/sh
 import bisect
 import itertools
 import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
 import polars as pl
 
-from drumline.data.operators import exchange
+from drumline.data.operators import exchange, scattering
 from drumline.data.operators.blocks import count_rows
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.exchange import BucketRange, Route, Shuffled
@@ -98,11 +98,24 @@ class ShufflePlanner:
         is_lazy = self.combine is None
         [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, is_lazy)
         if is_lazy and shuffle.sites and shuffle.size:
-            return await self._split_lazily(shuffle, route, factor, reader_of)
+            return await self._split_lazily(shuffle, route, route.keys, factor, reader_of)
         if factor > 1:
             shuffle = await self._second_pass("shuffle", shuffle, route, factor)
         return shuffle.reduce(
             sizes.runs(shuffle.bucket_sizes, self._partition_bytes(shuffle)), route.keys, reader_of
+        )
+
+    async def scatter(self, flow: Flow, seed: int) -> Flow:
+        """The same rows in a random order, so that any run of them is a fair sample of all."""
+        route, reader_of = partial(scattering.to_any_bucket, seed), partial(scattering.ReadMixed, seed)
+        # A second pass is a second copy, so rows of an unknown size get a bucket for each partition.
+        fewest = 1 if self.is_coarse else min(flow.partitions, sizes.MAX_FAN_OUT)
+        [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, True, fewest)
+        if shuffle.sites and shuffle.size:
+            finer = partial(scattering.within_bucket, seed, factor)
+            return await self._split_lazily(shuffle, finer, None, factor, reader_of)
+        return shuffle.reduce(
+            sizes.runs(shuffle.bucket_sizes, self._partition_bytes(shuffle)), None, reader_of
         )
 
     async def by_hash(self, sides: dict[str, tuple[Flow, exchange.ByHash]]) -> list[Shuffle]:
@@ -137,13 +150,13 @@ class ShufflePlanner:
         return self._choose("shuffle.partition bytes", sizes.partition_bytes(shuffle.size, self.is_coarse))
 
     async def _first_passes(
-        self, sides: dict[str, tuple[Flow, exchange.ByHash]], is_lazy: bool
+        self, sides: Mapping[str, tuple[Flow, Route]], is_lazy: bool, fewest: int = 1
     ) -> tuple[list[Shuffle], int]:
         """The number of buckets is guessed. Also gives how many a second pass must make of each."""
         flows = [flow for flow, _ in sides.values()]
         estimate, maps = sum(flow.estimated_bytes for flow in flows), sum(flow.partitions for flow in flows)
         guess = sizes.bucket_count(estimate, maps, any(flow.may_grow for flow in flows), self.is_coarse)
-        count = sizes.first_pass_buckets(guess, maps, estimate)
+        count = max(sizes.first_pass_buckets(guess, maps, estimate), fewest)
         count = self._choose("buckets", max(count, sizes.node_buckets(estimate)) if is_lazy else count)
         first_pass = partial(self._first_pass, in_runs=count < guess)
         if is_lazy and count < guess and (length := self._merged_maps(flows[0], count)) > 1:
@@ -206,7 +219,7 @@ class ShufflePlanner:
         return replace(await self._run(f"{self.key}.{role}.split", stage, tasks, factor), sites=first.sites)
 
     async def _split_lazily(
-        self, first: Shuffle, route: exchange.ByHash, factor: int, reader_of: Any
+        self, first: Shuffle, route: Route, keys: exchange.Keys, factor: int, reader_of: Any
     ) -> Flow:
         """Takes the parts of a bucket to be of one size. A reducer learns their real sizes."""
         assert first.schema is not None
@@ -219,7 +232,7 @@ class ShufflePlanner:
                 runs = sizes.even_runs(parts, max(round(partition_bytes / size), 1))
                 ranges = (BucketRange(run.start, run.stop, size * len(run), (0, 0)) for run in runs)
                 inputs += (Input(each, each.size, (), first.sites[bucket], spans) for each in ranges)
-        reader = reader_of(exchange.Unmeasured(stage.group, first.schema, route.keys))
+        reader = reader_of(exchange.Unmeasured(stage.group, first.schema, keys))
         return Flow((Branch(reader, inputs, whole=(stage,)),), (), first.size)
 
     async def _add_split(

@@ -59,6 +59,7 @@ class Budget:
 
     def __init__(self, capacity: int) -> None:
         self.spilled_bytes = 0
+        self.taken_bytes = 0  # As room for workers' own memory.
         self.unwritten: set[int] = set()  # The extents that are on their way to the disk.
         spared = min(int(max(capacity - LARGE_BYTES, 0) * EXECUTORS_SHARE), LARGE_BYTES)
         self._free = FreeSpace(capacity - spared)
@@ -79,6 +80,11 @@ class Budget:
     @property
     def room_for_objects(self) -> int:
         return self._object_limit - self._object_bytes
+
+    @property
+    def most_room(self) -> int:
+        """What workers could still take if every object left."""
+        return self._object_limit - self.taken_bytes
 
     def free_from(self, offset: int) -> range:
         return self._free.first_from(offset)
@@ -155,6 +161,7 @@ class Budget:
         extent.offset = self._free.take(extent.size, from_top=extent.temporary)
         if extent.offset is not None and not extent.temporary:
             self._object_bytes += rounded(extent.size)
+            self.taken_bytes += rounded(extent.size) * (extent.keep is Keep.ROOM)
         return extent.offset is not None
 
     def _place_on_disk(self, extent: Extent) -> None:
@@ -218,6 +225,7 @@ class Budget:
                 self._resident[extent.keep].pop(extent, None)
             if not extent.temporary:
                 self._object_bytes -= rounded(extent.size)
+                self.taken_bytes -= rounded(extent.size) * (extent.keep is Keep.ROOM)
         if extent.on_disk and not extent.named:
             extent.on_disk = False
             self.unwritten.discard(extent.id)

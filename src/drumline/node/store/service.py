@@ -16,6 +16,7 @@ from drumline.node.store.fetcher import Fetcher, part_of
 from drumline.node.store.indexes import sum_buckets
 from drumline.node.store.lanes import Read
 from drumline.node.store.link import Link
+from drumline.node.store.rooms import Rooms
 from drumline.node.store.sender import serve_reader
 from drumline.node.store.shortages import Shortages
 from drumline.protocol import store_messages as m
@@ -57,6 +58,7 @@ class StoreService:
         self._catalog = Catalog(dir / "spill", capacity, self.address)
         self._space = self._catalog.space
         self.memory = self._space.memory
+        self._rooms = Rooms(self._space)
         self._fetcher = Fetcher(self._catalog, key)
         self._server = Server(
             gate, partial(serve_reader, self._catalog, self.link, self._await_arrival, self._is_training)
@@ -82,6 +84,7 @@ class StoreService:
         )
         routes.add(m.OpenStore, self._clients.open)
         routes.add(m.Reserve, self._reserve)
+        routes.add(m.TakeRoom, self._take_room)
         routes.add(m.Seal, self._seal)
         routes.add(m.Pin, self._pin)
         routes.add(m.PinInMemory, self._pin_in_memory)
@@ -130,6 +133,11 @@ class StoreService:
             self.shortages.refused(client.caller.job, request.size)
             return None
         return self._hand_over(connection, request, extent)
+
+    async def _take_room(self, connection: Connection, request: m.TakeRoom) -> int:
+        extents = await self._rooms.take(request, lambda: connection.closed)
+        self._clients.hand_over(connection, request.client, request.handle, extents)
+        return sum(extent.size for extent in extents)
 
     def _seal(self, _: Connection, request: m.Seal) -> m.ObjectInfo:
         client, info = self._clients[request.client], m.ObjectInfo(request.name, request.size, b"")

@@ -191,6 +191,7 @@ class Space:
                 raise OutOfSpaceError(f"no room for {extent.size:,} bytes in the store or on disk: {problem}")
 
     def _perform(self, effects: list[Effect]) -> None:
+        self.memory.show_taken_room()
         for do, extent in effects:
             match do:
                 case Do.GRANT | Do.REFUSE:

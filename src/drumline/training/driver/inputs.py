@@ -12,6 +12,7 @@ from drumline.errors import Error
 from drumline.runtime.session import Session
 from drumline.training.checkpoints.format import Position
 from drumline.training.loader.messages import RowTicket
+from drumline.training.loader.plan import Shuffle
 from drumline.training.loader.service import RowService, open_rows
 
 _REWINDING = "rewinding"  # Counts as a wait for rows in a restart, before any rank has asked for them.
@@ -30,7 +31,7 @@ class Inputs:
         plans: Mapping[str, Plan],
         workers: int,
         seed: int,
-        shuffle: bool,
+        shuffle: Shuffle,
         has_replicas: bool = False,
     ) -> None:
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
@@ -90,7 +91,7 @@ class Inputs:
             service = self._services[dataset] = await self._open_service(
                 plan,
                 name=f"{self._name}-{dataset}",
-                shuffle=self._shuffle and dataset == "data",
+                shuffle=self._shuffle if dataset == "data" else False,
                 saved=records.get(dataset),
             )
             service.has_replicas = self._has_replicas

@@ -25,7 +25,7 @@ from drumline.training.loader.lists import Lists, flattened, offsets_of
 
 Arrays = dict[str, Any]  # Each is an array, or `Lists`.
 Stored = NDArray[Any] | Lists  # One column of a block: a field of the records, or heap values.
-Labels = tuple[Label, ...]  # Of the columns that look sorted by one.
+Labels = tuple[Label, ...]  # Only the blocks of a run that 0.7.0 began have any.
 
 _NULL_LENGTH = -1
 _TEXT = "U"
@@ -122,6 +122,11 @@ def retype(note: bytes, shown: Mapping[str, bytes]) -> bytes:
 
 def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
     """Return a block's buffers, and the note that `read_note` reads."""
+    return _encoded([_store(series) for series in frame], frame.height)
+
+
+def encode_with_labels(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
+    """The same for a run that 0.7.0 began."""
     stored, rows = [_store(series) for series in frame], sampled_rows(frame.height)
     labels = [
         label
@@ -129,8 +134,12 @@ def encode(frame: pl.DataFrame) -> tuple[list[Any], bytes]:
         # Rows in order of time change gradually, and narrow windows mix them well.
         if not series.dtype.is_temporal() and (label := label_of(column.name, _sample(values, rows)))
     ]
-    note = _Note(tuple(column for column, _ in stored), tuple(labels))
-    return pack(stored, frame.height), msgspec.msgpack.encode(note)
+    return _encoded(stored, frame.height, tuple(labels))
+
+
+def _encoded(stored: list[tuple[Column, Stored]], rows: int, labels: Labels = ()) -> tuple[list[Any], bytes]:
+    note = _Note(tuple(column for column, _ in stored), labels)
+    return pack(stored, rows), msgspec.msgpack.encode(note)
 
 
 def _store(series: pl.Series) -> tuple[Column, Stored]:

@@ -1,4 +1,7 @@
-"""Notices rows that are sorted by a label, so that the epoch plan can mix them more widely."""
+"""Only for runs that 0.7.0 began, whose epoch plan is wider where rows look sorted by a label.
+
+No other block has labels. Delete this, and each use of labels in the plan, when such runs no longer resume.
+"""
 
 from collections.abc import Sequence
 from itertools import groupby, islice
@@ -8,6 +11,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+LAST_WITH_LABELS = 7  # A version of the dataset's record.
 SAMPLES = 256
 FEWEST_ROWS = 24  # Fewer can look sorted by chance.
 SHORTEST_MEAN_RUN = 4  # In samples. Ids and measurements are sorted too, but do not repeat.

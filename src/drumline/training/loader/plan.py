@@ -19,7 +19,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from msgspec import Struct
@@ -32,6 +32,7 @@ VERSION = 2
 MB = 2**20
 
 CHUNK_PARTS = 8
+Shuffle = bool | Literal["blocks"]  # As `train` takes it.
 
 _GROUPS, STRIPS, RANGES, _ROWS, CHUNKS = range(5)  # Separate random streams.
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Its consecutive multiples lie evenly among the 64-bit numbers.

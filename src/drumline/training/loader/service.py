@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.data.block_stream import BlockStream, Plan, open_block_stream
+from drumline.data.block_stream import BlockStream, Plan, open_block_stream, version_of
 from drumline.data.codes import Uses
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
@@ -19,7 +19,8 @@ from drumline.rpc.retry import every
 from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.session import Session
 from drumline.training.loader import chunks
-from drumline.training.loader.blocks import encode, read_note, retype
+from drumline.training.loader.blocks import encode, encode_with_labels, read_note, retype
+from drumline.training.loader.labels import LAST_WITH_LABELS
 from drumline.training.loader.locator import Locator
 from drumline.training.loader.messages import (
     AskForRows,
@@ -30,7 +31,7 @@ from drumline.training.loader.messages import (
     RowsUnreadable,
     RowTicket,
 )
-from drumline.training.loader.plan import Rules
+from drumline.training.loader.plan import Rules, Shuffle
 from drumline.training.loader.prefetch import PAST_THE_END, EpochRow, PrefetchPolicy
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 from drumline.training.loader.versions import header_of, read_header
@@ -59,20 +60,25 @@ class _RowRequest(NamedTuple):
 
 
 async def open_rows(
-    session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: bool, saved: bytes | None
+    session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: Shuffle, saved: bytes | None
 ) -> "RowService":
     """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
-    return RowService(session, *await open_blocks(session, plan, name, Rules(workers, seed, shuffle), saved))
+    rules = Rules(workers, seed, bool(shuffle))
+    return RowService(session, *await open_blocks(session, plan, name, rules, saved, shuffle is True))
 
 
 async def open_blocks(
-    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None
+    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None, scatters: bool = False
 ) -> tuple[BlockStream, Rules]:
-    """With `saved`, the rules are those that its run began with."""
+    """With `saved`, the rules and the scatter are those that its run began with."""
+    encoder = encode
     if saved is not None:
         rules, saved = read_header(saved, rules)
+        if version_of(saved) <= LAST_WITH_LABELS:
+            encoder = encode_with_labels
     compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
-    return await open_block_stream(session, plan, encode, name, saved, compress, retype), rules
+    seed = rules.seed % 2**64 if scatters else None
+    return await open_block_stream(session, plan, encoder, name, saved, compress, retype, seed), rules
 
 
 class RowService:

@@ -1,0 +1,78 @@
+"""Ranks that share a slot and whole blocks keep to the node's bound, even once its store is full."""
+
+import contextlib
+import os
+import time
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.runtime.context import current_worker
+from tests.data.engine.test_node_memory import BOUND_MB, own_nodes_mb
+from tests.support.waiting import wait_for
+
+STORE_MB = 640
+
+
+@pytest.fixture
+def full_store(make_cluster, monkeypatch):
+    def noise(frame):
+        return pl.DataFrame({"x": np.random.PCG64(frame["id"][0]).random_raw(2**20)})
+
+    def fill(slots):
+        cluster = make_cluster(nodes=1, slots=slots, memory=f"{STORE_MB}MB")
+        monkeypatch.setenv("DRUMLINE_DIR", str(cluster.dir))
+        sessions.enter_context(dl.connect())
+        return dl.range(60, blocks=60).map_batches(noise).materialize()
+
+    with contextlib.ExitStack() as sessions:
+        yield fill
+
+
+def whole_mb():
+    def measure():
+        with contextlib.suppress(OSError, IndexError):  # A process has just ended.
+            return own_nodes_mb() + (os.fstat(current_worker().store._pins.arena_fd).st_blocks * 512 >> 20)
+
+    return wait_for(measure, "a measure of all processes")
+
+
+@pytest.mark.parametrize("workers", [1, 8])
+def test_ranks_that_share_a_slot_keep_to_the_bound(full_store, workers, monkeypatch):
+    # Members load the trainers that their program has, and other tests may have imported some here.
+    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                pass
+        gang.barrier()
+        mb = whole_mb()
+        gang.barrier()
+        return mb
+
+    rows = full_store(slots=1)
+    total = rows.select(pl.col("x").max()).collect().item()
+    assert max(dl.train(fit, dl.range(800), workers=workers, min_workers=1).values) <= STORE_MB + BOUND_MB
+    assert rows.select(pl.col("x").max()).collect().item() == total
+
+
+@pytest.mark.parametrize("slots", [1, 2])
+def test_functions_that_get_large_blocks_keep_to_the_bound_by_taking_turns(full_store, slots):
+    def measure(frame):
+        time.sleep(0.5)  # So that another slot's block would be there too.
+        return pl.select(rows=frame.height, mb=whole_mb())
+
+    rows = full_store(slots)
+    found = dl.range(3 * 25_000_000, blocks=3).map_batches(measure).collect()
+    assert found["rows"].to_list() == [25_000_000] * 3
+    assert found["mb"].max() <= STORE_MB + slots * BOUND_MB
+    assert rows.count() == 60 * 2**20
+
+
+def test_a_large_block_is_whole_after_an_expression_and_when_it_is_returned(full_store):
+    _, rows = full_store(slots=1), dl.range(count := 20_000_000, blocks=1).with_columns(pl.col("id") + 1)
+    assert rows.map_batches(lambda frame: pl.select(frame.height)).collect().item() == count
+    assert rows.map_batches(lambda frame: frame).materialize().count() == count
