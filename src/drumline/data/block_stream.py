@@ -241,9 +241,8 @@ class BlockStream(Query):
 
     async def _scattered(self, flow: Flow, seed: int) -> Flow:
         # The key has the seed, so that no outputs of another seed are adopted.
-        planner = ShufflePlanner(
-            self, f"scatter {seed}", not flow.has_unknown_size, calls_functions(self.pinned.plan)
-        )
+        key, is_coarse = f"scatter {seed}", not flow.has_unknown_size
+        planner = ShufflePlanner(self, key, is_coarse, calls_functions(self.pinned.plan), frees_inputs=True)
         return replace(await planner.scatter(flow, seed), labels=("mix",))
 
     def _only_converts(self, stage: Stage) -> bool:

@@ -108,8 +108,8 @@ def report(total):
     ("use", "frees"),
     [
         ("kept = rows.materialize(); report(kept.select(c('id').sum()).collect().item())", True),
-        ("report(dl.train(lambda gang: fit(gang, 2), rows, workers=1).values[0])", True),
-        ("report(dl.train(lambda gang: fit(gang, 1), rows, workers=1).values[0])", False),
+        ("report(dl.train(lambda gang: fit(gang, 2), rows, workers=1, shuffle="blocks").values[0])", True),
+        ("report(dl.train(lambda gang: fit(gang, 1), rows, workers=1, shuffle="blocks").values[0])", False),
     ],
     ids=["materialized", "read twice", "read once, so a restart makes rows again"],
 )

@@ -91,6 +91,7 @@ class ShufflePlanner:
     is_coarse: bool
     follows_function: bool
     combine: Step | None = None  # For the maps of both passes.
+    frees_inputs: bool = False  # Its first pass stays stored, so the blocks that it was made from may go.
 
     async def by_key(self, flow: Flow, route: exchange.ByHash, reader_of: Any) -> Flow:
         """Shuffles the rows, and gives partitions that each have all rows of their keys."""
@@ -182,6 +183,8 @@ class ShufflePlanner:
     ) -> Shuffle:
         key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route, self.combine)
         stage = await self.query.add_stage(key, flow, sink, "shuffle")
+        if self.frees_inputs:
+            self.query.free_spent_inputs(stage)
         if in_runs:
             stage.keep_in_runs(maps_in_a_run(len(stage.needs), self.query.engine.scheduler.slots))
         return await self._run(key, stage, [len(stage.needs)], count, is_last_read)
