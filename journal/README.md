@@ -85,6 +85,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [Getting a batch from the store into a step](loader.md)
 - [The shuffle window: mixing against memory and network](shuffle-window.md)
+- [Scattering all rows before training](scattering.md)
 - [One epoch over rows that are sorted by label](sorted-labels.md)
 - [Telling ranks where their rows are](locating.md)
 - [Reading rows seconds ahead](seconds-ahead.md)

@@ -108,10 +108,11 @@ def report(total):
     ("use", "frees"),
     [
         ("kept = rows.materialize(); report(kept.select(c('id').sum()).collect().item())", True),
-        ("report(dl.train(lambda gang: fit(gang, 2), rows, workers=1, shuffle="blocks").values[0])", True),
-        ("report(dl.train(lambda gang: fit(gang, 1), rows, workers=1, shuffle="blocks").values[0])", False),
+        ("report(dl.train(lambda gang: fit(gang, 2), rows, workers=1, shuffle='blocks').values[0])", True),
+        ("report(dl.train(lambda gang: fit(gang, 1), rows, workers=1, shuffle='blocks').values[0])", False),
+        ("report(dl.train(lambda gang: fit(gang, 1), rows, workers=1).values[0])", True),
     ],
-    ids=["materialized", "read twice", "read once, so a restart makes rows again"],
+    ids=["materialized", "read twice", "read once, so a restart makes rows again", "scattered"],
 )
 def test_the_stores_drop_spent_blocks(make_cluster, use, frees):
     cluster = make_cluster(nodes=2, slots=2, memory="32MB")
