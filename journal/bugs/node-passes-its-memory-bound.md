@@ -36,6 +36,8 @@ A node of one slot held 179 beside its store while a function made 1,000 rows of
 
 Any size in bytes only moves the growth at which the bound is passed, so the first frame now has one row. What frames under 8 KiB return sizes only the next one. Otherwise a function with a result of a fixed size would keep its frames tiny for good. A record of version 7 keeps the old frames.
 
+The case above still peaks at 147 to 159 on a host with four times its load. Results of a half or a quarter of the size, and shuffling frames of 8, each left 151 to 156, so they were not kept. The likely cause is freed memory that is given back too late. That rest is open.
+
 ## A whole block: mended
 
 A function that must get a block of 200 MB whole holds 500 MB, since merging its frames takes a copy. Even without the copy, the block is larger than the bound.

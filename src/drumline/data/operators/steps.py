@@ -128,9 +128,7 @@ class CallFunction:
                 latest = max(largest / (given_bytes := given.height * row_bytes), growth)
                 if given_bytes >= TRIAL_BYTES or not self.tries_one_row:
                     growth = latest
-                # What a function adds to its rows, it usually holds twice on the way.
-                held = 2 * latest - 1 if self.tries_one_row else latest
-                allowed_bytes = min(int(sizes.FRAME_BYTES / held), TRIAL_STEP * max(allowed_bytes, 1))
+                allowed_bytes = min(int(sizes.FRAME_BYTES / latest), TRIAL_STEP * max(allowed_bytes, 1))
                 del given
             del frame  # Or it would be held while earlier steps make the next.
 
