@@ -363,6 +363,11 @@ def test_there_is_no_io_uring_whose_opens_would_not_be_seen():
     assert dl.train(fit, workers=1).values == [-1]
 
 
+def test_so_is_one_of_a_run_that_a_task_drives(tmp_path):
+    assert dl.get(dl.remote(lambda: each_step(tmp_path, once_for(Path.touch))).remote()) == [5]
+    assert sorted(os.listdir(tmp_path)) == [".done.lost", "done"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup lacks the notes on files")
 def test_a_marker_is_set_aside_in_a_run_from_the_backup(tmp_path, monkeypatch):
     monkeypatch.setattr(FileNotes, "_store", AsyncMock())

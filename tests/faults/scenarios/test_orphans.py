@@ -45,10 +45,13 @@ def stage():
                     time.sleep(0.02)
                 if gang.step == 5 and note_first(node):
                     wait("never")
-    options = dict(name="model", resume=is_saved(), changed=["node"])
+    options = dict(name="model", resume=is_saved(), changed=["node"], unchecked=[HERE])
     dl.train(fit, dl.range(5), workers=1, **options, checkpoint_every=2)
 
-dl.get(stage.remote())
+try:
+    dl.get(stage.remote())
+except dl.WorkerCrashedError:  # A task that has begun a run is not run again unasked.
+    dl.get(stage.remote())
 """
 
 WAITS_FOR_A_TASK = """

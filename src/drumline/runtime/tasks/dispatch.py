@@ -187,9 +187,8 @@ class Dispatcher:
             retries = task.call.retries
             if retries == 0 or task.is_out_of_retries or (retries > 0 and task.losses > MAX_MACHINE_LOSSES):
                 attempts = task.crashes + task.losses
-                self._instructions.append(
-                    GiveUp(task, f"{why} (attempts: {attempts}, max_retries={retries})")
-                )
+                limit = "it had begun a write or a run" if task.has_effect else f"max_retries={retries}"
+                self._instructions.append(GiveUp(task, f"{why} (attempts: {attempts}, {limit})"))
             else:
                 again.append(task)
         self._requeue(again)

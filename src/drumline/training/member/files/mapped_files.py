@@ -145,7 +145,9 @@ class MappedFiles:
     def _find_doubted(self) -> None:
         sender, resumption = self._launch.sender, self._launch.resumption
         saved = resumption.saved.artifact if resumption else None
-        first, self._lost_at, lives = call_in_session(None, written_files.mapped, sender.run, sender.rank)
+        first, self._lost_at, lives = call_in_session(
+            self._launch.driver, written_files.mapped, sender.run, sender.rank
+        )
 
         def is_sound(node: SeenObject) -> bool:
             if self._seen[node] in self._at_checkpoint or _changed_ns(self.files[node]) < self._old_saved_ns:
@@ -174,7 +176,9 @@ class MappedFiles:
         if first is None and self._doubted:  # This program has not seen the steps that were lost.
             self._lost_at = (sys.maxsize,)
         contents = [self._seen[node] for node in sound]
-        call_in_session(None, written_files.begin_mapped, sender.run, sender.rank, contents, self._lost_at)
+        call_in_session(
+            self._launch.driver, written_files.begin_mapped, sender.run, sender.rank, contents, self._lost_at
+        )
 
     def _tell(self, epoch: int, part: int, step: int) -> None:
         """Before it gets there, since this process may not live to tell of it."""
@@ -182,7 +186,7 @@ class MappedFiles:
             is_soon = monotonic() - self._told_at < TELL_EVERY_S
             self._steps_ahead = self._steps_ahead * 2 if is_soon else max(self._steps_ahead // 2, 1)
         self._told, self._told_at = (epoch, max(part, IN_BATCHES), step + self._steps_ahead - 1), monotonic()
-        call_in_session(None, written_files.reach, self._launch.sender.run, self._told)
+        call_in_session(self._launch.driver, written_files.reach, self._launch.sender.run, self._told)
 
     def _refusal(self, why: str, names: set[str]) -> ResumeError:
         changed = list(dict.fromkeys([*self._launch.spec.changed, *sorted(names)]))

@@ -60,7 +60,7 @@ class FileWatch:
         self._link, self._unchecked = link, [os.path.abspath(each) for each in launch.spec.unchecked]
         top = os.path.join(os.getcwd(), "")
         self._terms = Terms(
-            worker.environment.driver,
+            launch.driver,
             worker.key,
             sender.run,
             sender.generation,
@@ -97,7 +97,9 @@ class FileWatch:
         start = launch.resumption.position if launch.resumption else Position()
         digests = {name: digest for name, (_, digest) in self._saved.items()}
         place = start.step, start.epoch
-        notes: Any = call_in_session(None, file_table.ask, terms.run, "rejoin", terms.rank, digests, place)
+        notes: Any = call_in_session(
+            launch.driver, file_table.ask, terms.run, "rejoin", terms.rank, digests, place
+        )
         lost = {
             each.use.name: each
             for each in notes or ()
