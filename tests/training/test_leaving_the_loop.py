@@ -1,5 +1,7 @@
 """`break`, `return` and a held iterator end a loop cleanly."""
 
+import gc
+
 import pytest
 
 import drumline as dl
@@ -34,6 +36,19 @@ def test_no_batch_is_in_hand_after_break_and_the_batches_can_still_be_counted():
         return found
 
     assert train(fit).values[0] == (None, 10)
+
+
+def test_a_snapshot_does_not_keep_a_wrapped_loop_open_after_break():
+    def fit(gang):
+        gc.disable()  # Only a collection would free what a cycle holds.
+        for epoch in gang.epochs(1):
+            for i, _ in enumerate(epoch.batches(5)):
+                if i == 3:
+                    break
+            rows = gang.batch_rows
+        return rows
+
+    assert train(fit, checkpoint_every=2).values == [None, None]
 
 
 def test_a_report_after_break_survives_a_restart():

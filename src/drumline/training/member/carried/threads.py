@@ -11,8 +11,11 @@ from drumline.runtime.ownership import is_users
 def obstacle(declared: Container[threading.Thread]) -> str | None:
     """Call on the training function's own thread."""
     threads = {each.ident: each for each in threading.enumerate()}
-    for ident, innermost in sys._current_frames().items():
-        if ident == threading.get_ident() or ((thread := threads.get(ident)) and thread in declared):
+    stacks = sys._current_frames()
+    # A frame that held itself would keep its callers' variables, and so the loop's iterators past `break`.
+    del stacks[threading.get_ident()]
+    for ident, innermost in stacks.items():
+        if (thread := threads.get(ident)) and thread in declared:
             continue
         for frame, _ in reversed(list(traceback.walk_stack(innermost))):
             module = frame.f_globals.get("__name__") or "builtins"
