@@ -12,4 +12,4 @@ Refusing shares that hold text was rejected, since a fixed list of categories is
 
 **What is left.** Rows that the function has filtered or reordered, and numbers that come from several columns, follow no column. They are byte for byte a valid data set with noisy labels, which must train, so no system could refuse them. XGBoost gives a `QuantileDMatrix`'s bins only all at once, so those of over 10 million values on a rank are not compared: the copy could exhaust the memory.
 
-**Test.** `tests/boosting/test_own_codes.py`. What is left is expected to fail in `tests/training/test_open_bugs.py`.
+**Test.** `tests/boosting/test_own_codes.py`. What was left is now refused, since several workers need matrices made from columns (`tests/boosting/test_columns.py`).

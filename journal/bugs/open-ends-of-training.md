@@ -12,4 +12,4 @@
 | A half-finished job of 0.2.0 repeats its writes | Impossible. It left no note or receipt, so its result looks like input | `test_open_old_runs.py` |
 | A strided tensor of 0.6.0 passes for an edit | Impossible without a copy, since its stored digest has its address in it | `tests/formats/test_sealed_set_up.py` |
 | A helper's branch on the clock costs a loop its replicas | [A fix was tried](clock-in-the-loop-drops-replicas.md), and could hide lost state | `test_whole_state.py` |
-| A resume is refused for a harmless value, such as the last loss | [Only the user knows](a-resize-guessed-which-counts-were-shared.md) whether it is added up later | `test_open_state_bugs.py` |
+| A resume is refused for a harmless value, such as the last loss | [Only the user knows](a-resize-guessed-which-counts-were-shared.md) whether it is added up later | `test_open_bugs.py` |

@@ -73,6 +73,23 @@ def test_what_the_user_has_made_or_changed_is_refused_on_several_workers(library
     assert dl.train(fit, rows(), workers=2).values == [True, True]
 
 
+@pytest.mark.parametrize("what", ["codes", "scale", "objective"])
+def test_figures_that_each_rank_made_from_its_own_share_are_refused(what):
+    def fit(gang):
+        parity = gang.share()["id"] % 2
+        labels = (parity + 2 * gang.rank).astype(float)
+
+        def centred(predictions, _):
+            return predictions - (labels - labels.mean()), np.ones(len(labels))
+
+        features = {"codes": parity ^ gang.rank, "scale": labels - labels.min(), "objective": labels}[what]
+        matrix = xgb.DMatrix(features[:, None], parity if what == "codes" else labels)
+        boost(gang, "xgboost", matrix, objective=centred if what == "objective" else None)
+
+    with pytest.raises(dl.TaskError, match="row_by_row=True"):
+        dl.train(fit, dl.range(120), workers=2)
+
+
 @both
 def test_a_resume_knows_such_a_matrix_with_any_workers(library):
     def run(rounds, column="odd", odd=1, **options):

@@ -310,6 +310,7 @@ def test_so_is_the_scripts_own_flag(shared_cluster):
 
 def test_no_resume_goes_on_without_a_connection_that_the_loop_opened(shared_cluster):
     program = f"{ATTEMPT}    import m{RESUMES.format('pass', 'm.name(chr(97))')}"
+    program = program.replace("resume=n > 1", "resume=n > 1, unchecked=['a']")
     refusal = run(shared_cluster, program, m=DATABASE + "__sent__ = ['db']")[-1]
     assert "db had a connection that the loop opened" in refusal
 

@@ -205,11 +205,11 @@ def fit(gang):
     best = lightning.pytorch.callbacks.ModelCheckpoint("{tmp_path}", "best")
     Trainer(gang, 2, max_epochs=2, callbacks=[best], enable_checkpointing=True).fit(Module())
 
-if not os.path.islink("{tmp_path}/.pid"):
-    os.symlink(str(os.getpid()), "{tmp_path}/.pid")
+os.symlink(str(os.getpid()), "{tmp_path}/.pid")
 dl.train(fit, dl.range(4), workers=1, checkpoint_every=1000, unchecked=["{tmp_path}/.lost"])
 """
-    shared_cluster.cli("submit", shared_cluster.write(program))
+    done = shared_cluster.cli("submit", shared_cluster.write(program), check=False)
+    assert done.returncode == 75 and "a run with no name: finished" in done.output
     assert [each.name for each in tmp_path.glob("*.ckpt")] == ["best.ckpt"]
 
 
