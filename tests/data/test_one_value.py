@@ -76,18 +76,18 @@ def height(frame):
 
 
 @pytest.mark.parametrize(
-    "between",
+    ("between", "count"),
     [
-        lambda rows: rows,
-        lambda rows: rows.with_columns(text=(c("id") % 10).cast(pl.String)),
-        lambda rows: rows.materialize(),
-        lambda rows: rows.with_row_index(),
+        (lambda rows: rows, 4_500_000),
+        (lambda rows: rows.with_columns(text=(c("id") % 10).cast(pl.String)), 3_000_000),  # To fit a store.
+        (lambda rows: rows.materialize(), 4_500_000),
+        (lambda rows: rows.with_row_index(), 4_500_000),
     ],
 )
-def test_a_function_gets_large_blocks_whole(between):
-    for rows in (dl.range(9_000_000).repartition(2), dl.range(9_000_000, blocks=2)):
+def test_a_function_gets_large_blocks_whole(between, count):
+    for rows in (dl.range(2 * count).repartition(2), dl.range(2 * count, blocks=2)):
         rows = between(rows.select(c("id").cast(pl.Int64)))
-        assert rows.map_batches(height).collect()["len"].to_list() == [4_500_000] * 2
+        assert rows.map_batches(height).collect()["len"].to_list() == [count] * 2
 
 
 def test_shared_blocks_stay_whole_and_apart():
