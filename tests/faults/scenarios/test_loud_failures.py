@@ -30,7 +30,8 @@ TRAINS_ON_FILES = """
 
     rows = dl.read_csv("in/*.csv")
     rows = rows.map_batches(add_noise) if "random" in sys.argv else rows
-    dl.train(fit, rows.repartition(6, by="id") if "shuffled" in sys.argv else rows, workers=3)
+    rows = rows.repartition(6, by="id") if "shuffled" in sys.argv else rows
+    dl.train(fit, rows, workers=3, shuffle="blocks")
 """
 
 
