@@ -6,7 +6,7 @@
 **The rule now.** The leader names up to five peers in each answer to a heartbeat, spread evenly round the hosts. A node whose lease has run out ends its programs, and on several hosts its workers, if
 
 - a peer has a leader that has given up on unreported nodes; or
-- it reaches neither most controllers, nor most of the peers and itself.
+- it reaches neither most controllers that [have no leader either](bugs/standbys-kept-a-cut-off-node-at-work.md), nor most of the peers and itself.
 
 Another host's refusal counts as silence, since a firewall can send it. For the same reason, the leader holds successors back if a node on another host ended its connection by a reset.
 

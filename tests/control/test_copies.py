@@ -443,14 +443,15 @@ def test_a_commit_is_not_given_out_while_its_second_copy_is_on_its_way():
     assert asked.done and bench.status().gangs[0].saved_step == saved_step(bench) == 2
 
 
-def test_a_copy_is_told_at_once_that_one_of_its_sources_has_died():
+def test_a_copy_is_told_at_once_that_a_source_has_died_unless_that_is_its_last():
     bench = Bench(nodes=3)
     bench.nodes["n2"].is_slow = True
     program, run = start(bench, workers=1)
     program.commit(run, 1, final=True).result()
     bench.wait(0.5)
-    bench.kill("n0")
-    bench.wait(5)
+    for holder in "n0", "n1":
+        bench.kill(holder)
+        bench.wait(5)
     assert [[each.id for each in order.holders] for order in bench.nodes["n2"].orders] == [
         ["n0", "n1"],
         ["n1"],

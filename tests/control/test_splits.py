@@ -66,6 +66,16 @@ def test_the_wait_ends_when_its_peers_return_and_can_tell_it(who):
     assert 3 <= seconds_until(bench, has_successor) < 5
 
 
+def test_a_power_cut_that_one_host_does_not_outlive_costs_no_such_wait(who):
+    bench, [lost], has_successor = fall_silent(who, 1)
+    others = [id for id in bench.nodes if id != lost]
+    bench.restart_controller(reporting=[])
+    for id in others:
+        bench.nodes[id].info = replace(bench.nodes[id].info, address=f"{id}:2")  # Ports are drawn anew.
+        bench.kill(id), bench.register(id)
+    assert seconds_until(bench, has_successor) < 10
+
+
 def test_the_wait_ends_when_an_operator_removes_it(who):
     bench, silent, has_successor = fall_silent(who, 5)
     bench.wait(30)

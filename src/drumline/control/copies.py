@@ -284,11 +284,14 @@ class Copies:
         return [copy for copy in copies if copy.artifact.run not in self._copy_sets]
 
     def node_died(self, node: str) -> None:
-        """Copies that may be reading from it are told at once, or each would wait out its silence."""
+        """Copies that may be reading from it are told at once, or each would wait out its silence.
+
+        None is told to leave its last source, which may only be cut off from the leader.
+        """
         self._forget_node(node)
         for copying in self._copying.values():
             left = [each for each in copying.order.holders if each.id != node]
-            if left != copying.order.holders:
+            if left and left != copying.order.holders:
                 copying.order = replace(copying.order, holders=left)
                 self._outbox.at_once(Order(copying.target.peer, copying.order))
 

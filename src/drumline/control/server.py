@@ -38,7 +38,7 @@ from drumline.protocol import (
     status_messages,
 )
 from drumline.protocol.build import BUILD, build_mismatch
-from drumline.protocol.control_messages import FindLeader, NotLeaderError
+from drumline.protocol.control_messages import FindLeader, NotLeaderError, OtherLeaderError
 from drumline.protocol.neighbours import end_processes_of, is_held_up
 from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
@@ -116,7 +116,9 @@ class ControllerServer:
 
     def _receive(self, link: Connection, call_id: int, request: Request[Any]) -> None:
         if not self._machine:
-            return link.refuse(call_id, NotLeaderError(f"controller {self._config.id} does not lead"))
+            is_led = request == FindLeader(BUILD) and self._records.hears_leader()
+            refusal = OtherLeaderError if is_led else NotLeaderError
+            return link.refuse(call_id, refusal(f"controller {self._config.id} does not lead"))
         if isinstance(request, FindLeader) and request.build != BUILD:
             return link.refuse(call_id, ClusterUnavailableError(build_mismatch(BUILD, request.build)))
         if (peer := self._peers.get(link)) not in self._links:

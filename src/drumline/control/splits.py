@@ -6,6 +6,7 @@ from typing import NamedTuple
 from drumline.control.outbox import Outbox
 from drumline.control.schema import NodeRecord
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S, PING_TIMEOUT_S
+from drumline.rpc.sockets import split_address
 
 # A peer that was heard this long before a node's lease ran out still had a leader to tell it of.
 WITNESS_S = PING_TIMEOUT_S - 0.25
@@ -40,11 +41,18 @@ class Splits:
             self._outbox.save(doubt.record)
 
     def review(self, heard_since: Callable[[float], Iterable[str]]) -> None:
-        """Takes the addresses of the nodes that have been heard since a moment."""
+        """Takes the addresses of the nodes that have been heard since a moment.
+
+        Ports do not count. A peer that has come back on another is silent to the node, which tells it too.
+        """
         for id, (record, quiet_at) in list(self._doubts.items()):
             if self._outbox.now < quiet_at - WITNESS_S:
                 continue
-            peers, heard = record.peers or [], set(heard_since(quiet_at - WITNESS_S))
-            witnesses = sum(not heard.isdisjoint(addresses) for addresses in peers)
+            peers, heard = record.peers or [], _hosts_of(heard_since(quiet_at - WITNESS_S))
+            witnesses = sum(not heard.isdisjoint(_hosts_of(addresses)) for addresses in peers)
             if 2 * witnesses > len(peers) or self._outbox.now > quiet_at + LEADER_TIMEOUT_S:
                 self.forget(id)
+
+
+def _hosts_of(addresses: Iterable[str]) -> set[str]:
+    return {split_address(address)[0] for address in addresses}

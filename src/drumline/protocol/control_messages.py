@@ -14,6 +14,10 @@ class NotLeaderError(Error):
     """This controller stands by, or has lost its term."""
 
 
+class OtherLeaderError(NotLeaderError):
+    """This controller stands by, and hears one that leads. Only its own build is told so."""
+
+
 # Every release must be able to read these two, so that it can refuse other builds. 0.1.0 sends no build.
 FIRST_BUILD = "0.1.0"
 

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.build import BUILD, build_mismatch
-from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError
+from drumline.protocol.control_messages import FindLeader, Leader, NotLeaderError, OtherLeaderError
 from drumline.rpc.auth import WrongKeyError
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes, connect, may_go_unread
@@ -65,7 +65,7 @@ class LeaderLink:
 
     @property
     def reaches_most_controllers(self) -> bool:
-        """While it has no leader: whether enough have just answered to elect one."""
+        """While it has no leader: whether enough have just answered to elect one, and have none either."""
         since = time.monotonic() - PING_TIMEOUT_S - PING_INTERVAL_S
         return 2 * sum(at > since for at in self._answered_at.values()) > len(set(self._addresses))
 
@@ -206,7 +206,8 @@ class LeaderLink:
             self._problem = str(error)
             if connection and isinstance(error, NotLeaderError) and not self._refusal:
                 self._standbys[address], connection = connection, None
-                self._answered_at[address] = time.monotonic()
+                if not isinstance(error, OtherLeaderError):
+                    self._answered_at[address] = time.monotonic()
         except TimeoutError:
             self._problem = f"{address} did not answer"
         finally:

@@ -245,6 +245,17 @@ def test_a_program_on_the_larger_side_of_a_split_has_ended_before_its_successor_
     assert fate in ("gone", "zombie")
 
 
+def test_a_program_that_reaches_only_the_standbys_has_ended_before_its_successor_runs(make_hosts):
+    cluster = make_hosts(up=False, controllers=3)
+    cluster.env |= {"PYTHONPATH": str(cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)}
+    _, node = start(cluster.up(), "program")
+    pids = {each["pid"] for each in cluster.status()["controllers"] if not each["leader"]}
+    for other in (id for id in cluster.machines if id != node and cluster.pid(id) not in pids):
+        cluster.cut(node, other), cluster.cut(other, node)
+    seen = cluster.work / "seen"
+    assert wait_for(lambda: seen.exists() and seen.read_text(), "its successor") in ("gone", "zombie")
+
+
 def test_a_program_whose_node_is_cut_off_does_not_write_after_its_successor(make_hosts):
     _, node = start(cluster := make_hosts(), "program")
     cluster.cut_off(node)

@@ -87,6 +87,10 @@ class Records(ABC):
         """Whether another controller may be about to lead, since no quorum has answered of late."""
         return False
 
+    def hears_leader(self) -> bool:
+        """Whether another controller has just said that it leads."""
+        return False
+
     def _end_term(self) -> None:
         if self._term:
             self._term.lost.set()

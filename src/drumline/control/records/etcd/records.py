@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 
 VACANT_ROUNDS = 3  # Gives a new leader's report the time to arrive.
 LARGE_LOSSES = 3
+HEARD_S = 1.5  # A lost leader is forgotten well before its nodes' leases end.
 STUCK_WRITE_S, REST_S = 8.0, 5.0  # The member then stays down for long enough that the others elect.
 
 
@@ -72,6 +73,10 @@ class EtcdRecords(Records):
     def is_in_doubt(self) -> bool:
         late_s = time.monotonic() - self._member.answered_at - INTERVAL_S - ANSWER_TIMEOUT_S
         return late_s > 0 and (late_s > CALM_INTERVAL_S or not self._is_calm())
+
+    def hears_leader(self) -> bool:
+        contacts = self._peer_status.contacts.values()
+        return any(each.report and each.report.term and each.silent_s < HEARD_S for each in contacts)
 
     async def close(self) -> None:
         self._end_term()
