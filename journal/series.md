@@ -6,7 +6,7 @@ Each step of a pipeline can be right for its own job, and two jobs can still dou
 
 ## The rule
 
-A key joins its series when it is accepted, and leaves when it finishes or is abandoned. Only the oldest key may run. The series is stated, and is part of what the key stands for, so a retry cannot leave it out.
+A key joins its series when it is first submitted, even if it is turned away, and leaves when it finishes or is abandoned. Only the oldest key may run. The series is stated, and is part of what the key stands for, so a retry cannot leave it out.
 
 | Option | Why not |
 |---|---|

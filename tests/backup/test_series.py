@@ -36,6 +36,25 @@ def test_a_new_cluster_first_finishes_the_lost_ones_nights_in_their_order():
     assert len([path for path in backup.logs if path.startswith("series/")]) == 1
 
 
+def test_a_night_that_one_cluster_turned_away_is_not_overtaken_on_the_next():
+    night(Cluster(backup := Backup()), "1")
+    with pytest.raises(SeriesStuckError):
+        night(Cluster(backup), "2")
+    end(third := Cluster(backup), night(third, "1"), 0), third.work()
+    with pytest.raises(SeriesStuckError, match=r"adding --abandon 2$"):
+        night(last := Cluster(backup), "3")
+    night(last, "3", abandon=["2"])
+    assert placed(last) == ["3"]
+
+
+def test_a_night_waits_for_another_cluster_to_end_the_one_that_it_abandons():
+    night(Cluster(backup := Backup()), "1")
+    answer = (new := Cluster(backup)).submit(key="2", series="nights", abandon=["1"])
+    for _ in range(int(HANDOVER_S) - 1):
+        new.work(), new.wait(1)
+    assert not answer.done
+
+
 def test_a_night_that_a_new_cluster_abandons_ends_everywhere():
     old = Cluster(backup := Backup())
     first = night(old, "1")

@@ -399,6 +399,11 @@ def test_detach_is_refused_unless_it_is_the_programs_own(make_cluster, words, er
     assert run.returncode == 1 and error in run.stderr
 
 
+def test_a_series_is_refused_without_a_backup(make_cluster):
+    run = make_cluster(up=False).cli("slurm", "--series=nights", "--key=1", "night.py", check=False)
+    assert run.returncode == 1 and "--series needs --backup" in run.stderr
+
+
 def test_a_program_that_began_after_slurms_warning_runs_once(make_cluster):
     c = make_cluster(up=False)
     (address,) = ports.choose_addresses(1)

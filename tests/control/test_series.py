@@ -55,6 +55,28 @@ def test_no_night_goes_past_an_unfinished_one_until_that_has_finished():
     assert placed(bench) == ["2"]
 
 
+def test_a_night_that_was_turned_away_is_not_overtaken():
+    bench = Bench()
+    end(bench, night(bench, "1"), 1)
+    with pytest.raises(SeriesStuckError):
+        night(bench, "2")
+    bench.restart_controller()
+    end(bench, night(bench, "1"), 0)
+    with pytest.raises(SeriesStuckError, match=r"adding --abandon 2$"):
+        night(bench, "3")
+    night(bench, "2"), night(bench, "3")
+    assert placed(bench) == ["2"]
+
+
+def test_a_finished_key_cannot_abandon_a_running_one():
+    bench = Bench()
+    end(bench, night(bench, "1"), 0)
+    night(bench, "2")
+    with pytest.raises(Error, match="drumline cancel j2"):
+        night(bench, "1", abandon=["2"])
+    assert placed(bench) == ["2"]
+
+
 def test_an_abandoned_night_never_goes_on():
     bench = Bench()
     bench.send(CancelJob(night(bench, "1"))).result()

@@ -71,15 +71,15 @@ class LogFiles:
         self._place.write(LogFile(number, order.cluster, order.work).path(order.key), b"")
 
     def _join_series(self, order: TakeKey, place: SeriesPlace) -> list[str]:
-        """Returns the names of the keys that forbid it."""
+        """Returns the names of the keys that forbid it. It gets its place behind them even so."""
         entries = self._series.open_keys(place.series)
+        self._series.join(place, order.key)
         ahead = takewhile(lambda key: key != order.key, entries)
         if stuck := [key for key in ahead if key not in (*place.passable, *place.abandon)]:
             return [self._series.name_in(entries[key]) for key in stuck]
         for key in entries.keys() & set(place.abandon) - set(place.passable):
             self._claim(replace(order, key=key))  # It ends that job, if another cluster is running it.
             self._backup.write_key(f"{key}-{ABANDONED}")
-        self._series.join(place, order.key)
         return []
 
     def _find(self, order: TakeKey) -> KeyFound:

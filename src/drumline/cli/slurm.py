@@ -66,6 +66,8 @@ def slurm(
     given = {word.partition("=")[0] for word in takewhile(lambda word: word != "--", words)}
     if "--detach" in given:
         raise LaunchError("leave out --detach: the cluster ends with this command, and so would the program")
+    if "--series" in given and not backup:
+        raise LaunchError("--series needs --backup here, since each job's cluster is new and knows no night")
     if not os.environ.get("SLURM_JOB_NUM_NODES"):
         raise LaunchError("there is no Slurm allocation here: run this in a script that you give to sbatch")
     if int(os.environ.get("SLURM_RESTART_COUNT", 0)) and not (backup and "--key" in given):

@@ -55,7 +55,7 @@ class KeyFound(Struct, tag=True):
     writer: str = ""  # Of the log, if there is one.
     is_own: bool = False
     problem: str | None = None  # Why no job can go on from that log.
-    behind: list[str] = []  # The unfinished keys before it in its series. With any, nothing was taken.
+    behind: list[str] = []  # The unfinished keys before it in its series. With any, it only has its place.
 
 
 class LogWritten(Struct, tag=True):

@@ -179,7 +179,9 @@ class JobLogs:
         def take_in(outcome: LogOutcome) -> None:
             assert isinstance(outcome, KeyFound)
             may_run = any(job.state == "running" for job in load(outcome.records, JobRecord))
-            if may_run and not outcome.is_own and not taking.due_at:  # It may also finish meanwhile.
+            # Another cluster may be running this key, or one that has just been abandoned.
+            has_rival = (may_run and not outcome.is_own) or (taking.request.abandon and not outcome.behind)
+            if has_rival and not taking.due_at:  # It may also finish meanwhile.
                 taking.due_at = self._outbox.now + HANDOVER_S
             else:
                 taking.found = outcome
