@@ -8,6 +8,7 @@ after the first quarter so is every controller but one. It exits with an error f
 import argparse
 import contextlib
 import json
+import os
 import random
 import shutil
 import signal
@@ -83,9 +84,9 @@ class Load:
             if way != "kill":
                 self._complain(f"{way} {work} hung: {error.stderr}")
             return
-        if job.returncode and "the program began and did not finish" in job.stdout:
+        if job.returncode == os.EX_TEMPFAIL and "the program began and did not finish" in job.stdout:
             self.counts["lost outside a step"] += 1
-            return
+            return self._run(work, way, kill_after_s)  # It must still give its answer.
         if job.returncode:
             return self._complain(f"{way} {work} failed: {(job.stdout + job.stderr)[-3000:]}")
         digest = json.loads(job.stdout[job.stdout.rindex('{"job"') :].partition("\n")[0])["digest"]

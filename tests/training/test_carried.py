@@ -175,7 +175,8 @@ dl.connect()
 threading.Thread(target=lose_machine_once_stored).start()
 dl.train(fit, dl.range(100), workers=1, name="hidden", checkpoint_every=4)
 """
-    assert "step 4 ran again" in cluster.cli("submit", cluster.write(program), check=False).stdout
+    ended = cluster.cli("submit", cluster.write(program), check=False)
+    assert ended.returncode == 75 and "step 4 ran again" in ended.stdout
     assert [job["attempt"] for job in cluster.status()["jobs"]] == [1]
 
 

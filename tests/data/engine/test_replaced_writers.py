@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import polars as pl
+import pytest
 
 from tests.support.waiting import wait_for
 
@@ -57,6 +58,36 @@ dl.get(export.remote(2))
 wait("ended")
 """
 
+# The same, once its write has begun. No later write stops this one, so only the controller can.
+REPLACED_IN_ITS_WRITE = """
+import asyncio
+from drumline.runtime.context import current_worker
+
+@dl.remote
+def export():
+    from drumline.data import publish
+
+    async def held(*arguments, stage=publish._stage, node=current_worker().node.id):
+        staged = await stage(*arguments)
+        (HERE / "node").write_text(node)
+        await asyncio.to_thread(wait, "written")
+        return staged
+
+    publish._stage = held
+    try:
+        dl.from_polars(pl.select(version=1)).write_parquet(HERE / "out", overwrite=True)
+    except dl.Error as error:
+        (HERE / "error").write_text(str(error))
+    (HERE / "ended").touch()
+
+dl.from_polars(pl.select(version=2)).write_parquet(HERE / "out")
+try:
+    dl.get(export.remote())
+except dl.WorkerCrashedError:
+    (HERE / "written").touch()
+wait("ended")
+"""
+
 KILLED_IN_A_REWRITE = """
 def dies_after_one_part(destination, source, target, move=Destination.move):
     move(destination, source, target)
@@ -80,8 +111,13 @@ def column(folder, name):
     return sorted(pl.read_parquet(folder / "**/*.parquet")[name])
 
 
-def test_a_task_whose_node_was_declared_dead_cannot_commit(cluster):
-    program = cluster.start(HEAD + REPLACED_TASK, cluster.work)
+@pytest.mark.parametrize(
+    ("source", "refusal"),
+    [(REPLACED_TASK, "serves is over"), (REPLACED_IN_ITS_WRITE, "declared dead")],
+    ids=["before its write", "in its write"],
+)
+def test_a_task_whose_node_was_declared_dead_cannot_commit(cluster, source, refusal):
+    program = cluster.start(HEAD + source, cluster.work)
     node = wait_for(lambda: (path := cluster.work / "node").exists() and path.read_text(), "the task")
     cluster.hide_from_leader(node)
     os.kill(cluster.pid(node), signal.SIGSTOP)
@@ -89,7 +125,7 @@ def test_a_task_whose_node_was_declared_dead_cannot_commit(cluster):
         program.wait()
     finally:
         cluster.resume(node)
-    assert "write_parquet" in (cluster.work / "error").read_text()
+    assert refusal in (cluster.work / "error").read_text()
     assert column(cluster.work / "out", "version") == [2]
 
 

@@ -359,10 +359,8 @@ class Audit:
         if self.random.random() < 0.5:
             self.linger()
             self.one()
-        if (
-            job.wait(120, check=False).returncode not in (0, UNREACHABLE)
-            and LOST_AT_ITS_TOP not in job.output
-        ):
+        code = job.wait(120, check=False).returncode
+        if code not in (0, UNREACHABLE) and not (code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in job.output):
             self.complaints.append(f"the urgent job failed: {job.output[-2000:]}")
 
     def scheduler_retry(self):

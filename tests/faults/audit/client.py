@@ -80,7 +80,7 @@ class Job:
                     [*CLI, "submit", *redo, *self._words], stdout=output, stderr=output
                 )
                 code = self._submit.wait()
-                is_early = code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in Path(output.name).read_text()[-600:]
+                is_early = code == os.EX_TEMPFAIL and self._was_lost_at_its_top()
                 redo = ["--redo=program"] * is_early
                 if (
                     not (code == UNREACHABLE or self._is_interrupted or is_early)
@@ -89,6 +89,11 @@ class Job:
                     break
         append(self.folder, "exited", code=code, output=(self.folder / "output").read_text()[-3000:])
         self.ended.set()
+
+    def _was_lost_at_its_top(self):
+        """The message alone would also excuse a cluster that has lost the job's steps."""
+        has_drawn = any('"drew"' in path.read_text() for path in self.folder.glob("*.jsonl"))
+        return LOST_AT_ITS_TOP in (self.folder / "output").read_text()[-600:] and not has_drawn
 
     def interrupt(self):
         self._is_interrupted = True

@@ -96,10 +96,7 @@ class Campaign:
         line = [*DRUMLINE, "submit", "--key", key, "--timeout", "420", *options, PROGRAMS / program]
         with open(self.root / f"{key}.log", "a") as log:
             code = subprocess.call([*line, "--", self.root, *words], stdout=log, stderr=log)
-        if (
-            code == os.EX_TEMPFAIL
-            and LOST_AT_ITS_TOP in (self.root / f"{key}.log").read_text().splitlines()[-1]
-        ):
+        if code == os.EX_TEMPFAIL and self.was_lost_at_its_top(key):
             return self.submit(key, program, *words, options=[*options, "--redo=program"])
         if code == 1 and (gave_up := self.root / key / "gave-up").exists():
             gave_up.unlink()
@@ -107,6 +104,11 @@ class Campaign:
         note(self.root, "exit", key=key, code=code)
         print(time.strftime("%T"), key, "exited with", code, flush=True)
         return code
+
+    def was_lost_at_its_top(self, key):
+        """The message alone would also excuse a cluster that has lost the job's steps."""
+        has_begun = f'"night": "{key}", "once"' in (self.root / "record.jsonl").read_text()
+        return LOST_AT_ITS_TOP in (self.root / f"{key}.log").read_text().splitlines()[-1] and not has_begun
 
     def night(self, name, gives_up=False):
         for table in "trips", "ledger":
