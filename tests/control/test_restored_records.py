@@ -103,6 +103,7 @@ def test_it_resumes_nothing_while_nodes_that_it_never_knew_may_hold_a_newer_step
     cluster.run(TRAIN, 1)
     backup = cluster.copy_disk("c0")
     cluster.up(nodes=4)
+    cluster.wait_for_status(lambda status: len(status["gangs"][0]["saved_on"]) > 2)
     cluster.kill("n0", "n1")
     for id in "n0", "n1":
         cluster.wait_for_node(id, "dead")
