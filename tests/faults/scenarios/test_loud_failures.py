@@ -31,7 +31,7 @@ TRAINS_ON_FILES = """
     rows = dl.read_csv("in/*.csv")
     rows = rows.map_batches(add_noise) if "random" in sys.argv else rows
     rows = rows.repartition(6, by="id") if "shuffled" in sys.argv else rows
-    dl.train(fit, rows, workers=3, shuffle="blocks")
+    dl.train(fit, rows, workers=3, shuffle="scattered" in sys.argv or "blocks")
 """
 
 
@@ -51,12 +51,15 @@ def lose_rows(cluster, options, meanwhile=lambda paths: None):
     program = cluster.start(TRAINS_ON_FILES, *options).wait_for_output("holding")
     meanwhile(paths)
     stored = wait_for(lambda: settled_store_bytes(cluster))
-    cluster.wipe(max(stored, key=stored.get))
+    if "scattered" in options:  # So few rows are then one block, which any one machine may lack.
+        cluster.kill(*stored), cluster.up()  # The checkpoint stays.
+    else:
+        cluster.wipe(max(stored, key=stored.get))
     assert program.wait(check=False).returncode != 0
     return program.stderr.splitlines()[-1]
 
 
-@pytest.mark.parametrize("shape", ["mapped", "shuffled"])
+@pytest.mark.parametrize("shape", ["mapped", "shuffled", "scattered"])
 def test_a_random_function_followed_by_a_loss(cluster, shape):
     error = lose_rows(cluster, [shape, "random"])
     assert "DataLostError" in error and "map_batches(add_noise)" in error
@@ -77,8 +80,9 @@ def edit_and_keep_the_time(path):
 
 
 @pytest.mark.parametrize("change", [append, edit_in_place, edit_and_keep_the_time, os.unlink])
-def test_a_changed_input_file_followed_by_a_loss(cluster, change):
-    error = lose_rows(cluster, ["shuffled"], lambda paths: list(map(change, paths)))
+@pytest.mark.parametrize("shape", ["shuffled", "scattered"])
+def test_a_changed_input_file_followed_by_a_loss(cluster, shape, change):
+    error = lose_rows(cluster, [shape], lambda paths: list(map(change, paths)))
     assert "DataLostError" in error
     assert "input file" in error and "/in/day-" in error
 
