@@ -154,7 +154,8 @@ def test_ranking_on_several_ranks_is_refused(connected, library):
 def test_lightgbm_reports_the_weighted_errors_of_all_rows(connected):
     def fit(gang):
         x = gang.share()["id"][:, None] / 1
-        y, weights = x[:, 0] * (1 + 9 * gang.rank), np.full(len(x), 1.0 + 3 * gang.rank)
+        is_late = x[:, 0] >= 100
+        y, weights = x[:, 0] * (1 + 9 * is_late), 1.0 + 3 * is_late
         rows = lgb.Dataset(x, y, weight=weights)
         params = {"metric": ["rmse", "l1"]}
         booster = dl.lightgbm.train(
@@ -162,7 +163,8 @@ def test_lightgbm_reports_the_weighted_errors_of_all_rows(connected):
         )
         return np.array([booster.predict(x) - y, weights])
 
-    result = dl.train(fit, dl.range(200), workers=2)
+    result = dl.train(fit, dl.range(200), workers=2, shuffle=False)
+    assert [set(weights) for _, weights in result.values] == [{1}, {4}]  # So a mean of the ranks' is wrong.
     errors, weights = np.hstack(result.values)
     assert result.metrics["all-l1"][-1] == pytest.approx(np.average(abs(errors), weights=weights))
     assert result.metrics["all-rmse"][-1] == pytest.approx(np.average(errors**2, weights=weights) ** 0.5)
