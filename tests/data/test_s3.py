@@ -352,7 +352,7 @@ def test_no_file_lands_when_its_request_reaches_the_store_after_the_next_write(s
 
 
 def test_days_are_written_side_by_side(s3, connected):
-    table = Table("s3://logs/days", s3.options())
+    table = Table("s3://logs/side-by-side", s3.options())
     table.write([0, 1], partition_by="day")
     with ThreadPoolExecutor(4) as threads:
         calls = [threads.submit(table.write, [n], [n * 10], partitions={"day": [n]}) for n in (1, 2, 3)]
