@@ -128,3 +128,13 @@ def test_a_drain_waits_only_for_a_step_that_cannot_repeat(cluster, tmp_path):
     (night.folder / "go").touch()
     assert night.wait(job) == 0 == drain.wait().returncode
     assert night.text() == "x"
+
+
+def test_a_drain_does_not_wait_for_a_stored_call(cluster, tmp_path):
+    night = Night(cluster, tmp_path / "night").write(
+        "dl.step(lambda: tally() or dl.later(plus(1).write_parquet, 'table', overwrite=True), name='a')"
+    )
+    job = night.start(stop_at="after call a", meanwhile="open('held', 'w'); __import__('time').sleep(600)")
+    night.wait_until_held()
+    cluster.cli("drain", night.job()["node"])
+    assert (night.wait(job), night.ids(), night.text()) == (0, [0, 1], "x")

@@ -75,3 +75,15 @@ def test_another_build_does_not_run_it(monkeypatch):
     monkeypatch.setattr(stored, "_BUILD", "Drumline 9.0.0")
     with pytest.raises(ResumeError, match=r"this is Drumline 9\.0\.0.*--redo program"):
         stored.load(data)
+
+
+def test_a_finished_run_without_a_name_is_made_again_on_a_rebuilt_cluster(make_cluster, tmp_path):
+    first = make_cluster(backup=tmp_path / "backup")
+    night = Night(first, tmp_path / "night").write("""
+        dl.step(lambda: dl.later(dl.train, add_up, dl.range(4), workers=1), name="fit")
+        dl.step(lambda fit: tally(text=fit.values), name="use")
+    """)
+    assert night.submit(stop_at="after trained", meanwhile="os._exit(9)") == 9
+    first.wipe("c0", "n0", "n1", "n2")
+    night.cluster = make_cluster(up=False).with_token_of(first).up(nodes=2, backup=tmp_path / "backup")
+    assert (night.submit(), night.text()) == (0, "[12.0]")

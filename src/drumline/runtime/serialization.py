@@ -15,6 +15,7 @@ import types
 import weakref
 from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from types import CodeType, ModuleType
 from typing import Any
 
@@ -105,6 +106,8 @@ class CodePickler(ModulePickler):
         if hooked := reduced_with_hooks(obj):
             return hooked
         is_class = issubclass(kind, type)
+        if is_class and _names_classes.get() and _is_in_script(obj):
+            return NotImplemented
         if (
             record.importing
             and (is_class or kind is types.FunctionType)
@@ -129,11 +132,46 @@ class CodePickler(ModulePickler):
 
 
 _own_classes, _received_classes = weakref.WeakSet[type](), weakref.WeakSet[type]()
+_names_classes, _keeps_classes = ContextVar("names", default=False), ContextVar("keeps", default=False)
+
+
+@contextlib.contextmanager
+def _switched_on(switch: ContextVar[bool]) -> Iterator[None]:
+    token = switch.set(True)
+    try:
+        yield
+    finally:
+        switch.reset(token)
+
+
+naming_classes = functools.partial(_switched_on, _names_classes)  # The script's are pickled by name.
+keeping_classes = functools.partial(_switched_on, _keeps_classes)  # Those received earlier stay as they are.
+
+
+def loads_with_own_classes(data: bytes) -> Any:
+    """Otherwise all pickles of one class share it, with the attributes of the one that was loaded last."""
+    by_id = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID
+    shared = dict(by_id)
+    by_id.clear()
+    try:
+        return pickle.loads(data)
+    finally:
+        for copy in list(by_id.values()):  # It gets a new id, so workers keep it apart too.
+            del cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[copy]
+        by_id.clear()
+        by_id.update(shared)
+
+
+def _is_in_script(cls: type) -> bool:
+    with contextlib.suppress(AttributeError):
+        is_scripts = cls.__module__ == "__main__"
+        return is_scripts and operator.attrgetter(cls.__qualname__)(sys.modules["__main__"]) is cls
+    return False
 
 
 def _fill_class(cls: type, state: Any) -> None:
     """A class that comes back to where it was defined keeps its methods, whose globals are the live ones."""
-    if cls not in _own_classes:
+    if cls not in _own_classes and not (_keeps_classes.get() and cls in _received_classes):
         _received_classes.add(cls)
         forget_compiled(cls)
         cloudpickle.cloudpickle._class_setstate(cls, state)

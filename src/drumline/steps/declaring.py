@@ -34,6 +34,21 @@ class Stop(NamedTuple):
     code: int
 
 
+class _Name:
+    """What a step's name is bound to. It must never pass for the step's result."""
+
+    def __init__(self, step: str) -> None:
+        self._step = step
+
+    def _refuse(self, *arguments: object, **options: object) -> NoReturn:
+        raise Error(
+            f"step {self._step!r} cannot be called, or used as a value. For its result, give a later step a "
+            "parameter of that name"
+        )
+
+    __call__ = __bool__ = __str__ = __iter__ = __reduce__ = _refuse
+
+
 _declared: dict[str, Step] = {}
 _first_values: dict[str, dict[str, object]] = {}  # Of the variables that each step names, when declared.
 stops: list[Stop] = []  # Those that this process has made.
@@ -60,7 +75,7 @@ def step(
         raise TypeError(f"repeatable is True or False, not {repeatable!r}")
     main = sys.modules["__main__"]
     if getattr(sys.modules.get("__mp_main__"), "__name__", None) == "__mp_main__":
-        return partial(_refuse_call, name)  # A child of `multiprocessing` is importing the script.
+        return _Name(name)  # A child of `multiprocessing` is importing the script.
     if in_worker() or program.is_over or hasattr(sys, "ps1") or not getattr(main, "__file__", None):
         raise Error(f"only a script's own process can declare a step, so declare {name!r} in the script")
     if name in _declared or name in (PROGRAM, ALL_RESULTS):
@@ -72,22 +87,25 @@ def step(
     if not program.has_steps:
         _await_end_of_program()
     _declared[name], _first_values[name], program.has_steps = declared, values_named_by(fn), True
-    return partial(_refuse_call, name)
+    return _Name(name)
 
 
 def _results_for(name: str, fn: Callable[..., Any]) -> tuple[str, ...]:
     takes = []
     for each in inspect.signature(fn).parameters.values():
-        if each.default is not each.empty or each.kind in (each.VAR_POSITIONAL, each.VAR_KEYWORD):
+        if each.kind in (each.VAR_POSITIONAL, each.VAR_KEYWORD):
+            continue
+        if each.default is not each.empty:
+            if each.name in (*_declared, ALL_RESULTS):
+                raise TypeError(
+                    f"step {name!r} has a default for {each.name!r}, which also names a result. To get that "
+                    "result, take the default away. Otherwise rename the parameter"
+                )
             continue
         if each.name not in (*_declared, ALL_RESULTS) or each.kind is each.POSITIONAL_ONLY:
             raise TypeError(f"step {name!r} takes {each.name!r}, which names no earlier step")
         takes.append(each.name)
     return tuple(takes)
-
-
-def _refuse_call(name: str, *arguments: object, **options: object) -> NoReturn:
-    raise Error(f"step {name!r} cannot be called. For its result, give a later step a parameter of that name")
 
 
 def _refuse_after_effects() -> None:

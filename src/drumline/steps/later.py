@@ -3,7 +3,6 @@
 They count as stored from the step's entry `call`. Its function never runs after that.
 """
 
-import pickle
 from collections import Counter
 from collections.abc import Callable
 from contextvars import Context
@@ -15,6 +14,7 @@ from drumline.runtime import stored
 from drumline.runtime.context import is_submitted
 from drumline.runtime.deeds import Deed, deeds_since, put_off
 from drumline.runtime.job_log import Entry, job_log
+from drumline.runtime.serialization import loads_with_own_classes
 from drumline.runtime.variables.api import Copy, capture
 from drumline.steps import making
 from drumline.steps.making import Call, Ready
@@ -33,6 +33,10 @@ class Later:
     def of(cls, call: Call, variables: Copy) -> "Later":
         pickled = stored.pickled(call, "the call given to dl.later")
         return cls(call, pickled, variables, making.context(variables))
+
+    def copy(self) -> Call:
+        call: Call = loads_with_own_classes(self.pickled)
+        return call
 
     def __reduce__(self) -> Any:
         raise Error("what dl.later gives can only be returned by its step, alone or in a dict")
@@ -102,10 +106,11 @@ def returned_calls(returned: Any, step: str) -> Calls | None:
     return Calls(laters, list(returned) if is_dict else None)
 
 
-def store(calls: Calls, step: str) -> Entry:
+def store(calls: Calls, step: str, pins: bool | None) -> Entry:
     keys = stored.store_value(calls.keys, f"the keys that step {step!r} returns")
     ready = _begin(calls.laters)
-    entry = job_log().add("call", keys, step=step, calls=[(each.deed.index, each.shared) for each in ready])
+    places = [(each.deed.index, each.shared) for each in ready]
+    entry = job_log().add("call", keys, step=step, calls=places, pins=pins)
     _in_hand[entry.index] = ready, calls
     return entry
 
@@ -158,7 +163,7 @@ def _begin(laters: list[Later]) -> list[Ready]:
         kept += [prefix for at in shared.values() for prefix in laters[at].call.fields()["kept"]]
         fields |= {"kept": kept + fields.get("kept", []), "is_later": True}
         body = each.context.run(stored.store, each.pickled, fields["what"]) if is_submitted() else b""
-        ready.append(Ready(pickle.loads(each.pickled), Deed.begin(body, **fields), each.context, shared))
+        ready.append(Ready(each.copy(), Deed.begin(body, **fields), each.context, shared))
     return ready
 
 
@@ -176,7 +181,7 @@ def _shared_rows(laters: list[Later]) -> tuple[list[Later], list[dict[str, int]]
         for at, name in uses:
             shares[at][name] = len(laters) + len(makers)
         user = laters[at]
-        call = RowsCall.of(user.call.inputs[name], is_result=False)
+        call = RowsCall.of(user.copy().inputs[name], is_result=False)
         makers.append(Later.of(call, user.variables))
     return makers, shares
 

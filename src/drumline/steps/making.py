@@ -1,6 +1,5 @@
 """Makes stored calls side by side. One's failure ends no other."""
 
-import pickle
 import threading
 from contextvars import Context, copy_context
 from dataclasses import dataclass, field
@@ -10,6 +9,7 @@ from drumline.runtime import stored
 from drumline.runtime.connecting import current_session
 from drumline.runtime.deeds import Deed, Siblings
 from drumline.runtime.loop_thread import WAKE_INTERVAL_S
+from drumline.runtime.serialization import loads_with_own_classes
 from drumline.runtime.variables.api import Copy, using
 
 if TYPE_CHECKING:
@@ -58,7 +58,7 @@ def context(variables: Copy) -> Context:
 
 
 def load(deed: Deed, shared: dict[str, int]) -> Ready:
-    call, variables = stored.load(deed.body(), pickle.loads)
+    call, variables = stored.load(deed.body(), loads_with_own_classes)
     return Ready(call, deed, context(variables), shared)
 
 

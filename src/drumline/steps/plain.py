@@ -15,7 +15,6 @@ from typing import NamedTuple
 
 from drumline import linux
 from drumline.errors import Error
-from drumline.runtime import stored
 from drumline.runtime.context import program
 from drumline.runtime.failures import UnseenExit, cause_of_exit
 from drumline.steps import later
@@ -28,6 +27,7 @@ from drumline.steps.running import (
     new_main,
     refusing_exit,
     say,
+    store_result,
     store_steps,
 )
 
@@ -110,4 +110,4 @@ def _run_one(work: _Work, position: int, folder: Path) -> None:
         result = later.make_now(call_step(name, load_step(work.steps, name), results), name)
     if isinstance(result, Stop):
         (folder / "stop").write_text(str(result.code))
-    (folder / str(position)).write_bytes(stored.store_value(result, f"the result of step {name!r}"))
+    (folder / str(position)).write_bytes(store_result(result, name))

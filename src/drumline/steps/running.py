@@ -17,7 +17,8 @@ from drumline.errors import Error
 from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime import effects, stored
 from drumline.runtime.context import is_submitted
-from drumline.steps import declaring, later
+from drumline.runtime.serialization import naming_classes
+from drumline.steps import declaring, definitions, later
 from drumline.steps.declaring import ALL_RESULTS, Step
 from drumline.steps.shared_values import telling_changes
 
@@ -62,12 +63,25 @@ def refusing_exit(name: str) -> Iterator[None]:
 def store_steps(steps: Mapping[str, Step]) -> bytes:
     """Each is pickled alone, so that a step imports only what it needs."""
     bodies = {name: stored.pickled(each, f"step {name!r}") for name, each in steps.items()}
-    return stored.store(bodies, "the steps")
+    return pickle.dumps((stored.store(bodies, "the steps"), definitions.of_script()))
 
 
 def load_step(steps: bytes, name: str) -> Step:
-    step: Step = stored.load(steps, lambda bodies: pickle.loads(bodies[name]))[0]
+    code, defined = pickle.loads(steps)
+    step: Step = stored.load(code, lambda bodies: pickle.loads(bodies[name]))[0]
+    definitions.offer(defined, step.fn)
     return step
+
+
+def offer_definitions(steps: bytes) -> None:
+    """For a process that makes a step's calls without its function."""
+    definitions.offer(pickle.loads(steps)[1])
+
+
+def store_result(result: object, name: str) -> bytes:
+    """It names the script's classes, since `--redo program` defines them anew."""
+    with naming_classes():
+        return stored.store_value(result, f"the result of step {name!r}")
 
 
 def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]]) -> Any:

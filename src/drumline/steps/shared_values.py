@@ -12,6 +12,7 @@ import cloudpickle
 
 from drumline.runtime.code_names import READS_GLOBAL, names_used
 from drumline.runtime.variables.recording import record
+from drumline.steps.definitions import globals_of
 
 _CHANGEABLE = list, dict, set, bytearray, random.Random, int, float, str, type(None)
 
@@ -40,8 +41,7 @@ def telling_changes(fn: Callable[..., Any], tell: Callable[[list[str]], object])
 def _digests(fn: Callable[..., Any]) -> dict[str, bytes]:
     while isinstance(fn, partial):
         fn = fn.func
-    namespace = getattr(fn, "__globals__", {})  # Of the script, it has only what the step needs.
-    values = values_named_by(fn) | (namespace if namespace.get("__name__") == "__main__" else {})
+    values = values_named_by(fn) | globals_of(fn)
     for module, imported in record.modules.copy().items():
         values |= {f"{module}.{name}": value for name, value in vars(imported.module).items()}
     digests = {}

@@ -14,7 +14,6 @@ from typing import Any, NoReturn
 from drumline.errors import ResumeError
 from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE
-from drumline.runtime import stored
 from drumline.runtime.context import is_submitted, job_release, last_end, program
 from drumline.runtime.job_log import Entry, job_log
 from drumline.steps import cut_off, later
@@ -27,8 +26,10 @@ from drumline.steps.running import (
     ending_as_python_does,
     load_step,
     new_main,
+    offer_definitions,
     refusing_exit,
     say,
+    store_result,
     store_steps,
 )
 
@@ -67,6 +68,7 @@ class _Process:
                 with refusing_exit(name), cut_off.noting_failure():
                     self._run_step(name)
             case moves.FinishCalls(name, call):
+                offer_definitions(self._stored_steps())
                 with refusing_exit(name):
                     self._note_result(name, later.make(call))
             case moves.CutOff(name, since):
@@ -139,13 +141,17 @@ class _Process:
         }
         self._log.add("steps", pickle.dumps((body, digests)), exit_means="sequel", **fields)
 
-    def _run_step(self, name: str) -> None:
+    def _stored_steps(self) -> bytes:
         assert self._progress.plan
+        steps: bytes = pickle.loads(self._log.body(self._progress.plan))[0]
+        return steps
+
+    def _run_step(self, name: str) -> None:
         say(f"step {name}")
         for last in [each for each in self._progress.steps.values() if each.result][-1:]:
             if last.call:
                 later.free(last.call)
-        step = load_step(pickle.loads(self._log.body(self._progress.plan))[0], name)
+        step = load_step(self._stored_steps(), name)
         finished: dict[str, Entry] = {key: e.result for key, e in self._progress.steps.items() if e.result}
         results = {each: partial(self._log.body, entry) for each, entry in finished.items()}
         self._log.add("begun", step=name, try_=self._try.id, pins=not step.is_repeatable, exit_means="sequel")
@@ -155,15 +161,15 @@ class _Process:
         if not (calls := later.returned_calls(returned, name)):
             return self._note_result(name, returned)
         if has_threads := any(each.is_alive() and not each.daemon for each in threading.enumerate()[1:]):
-            self._log.add(
-                "left threads", step=name
-            )  # The next process makes its calls, once those have ended.
-        call = later.store(calls, name)
+            self._log.add("left threads", step=name)  # The next process makes its calls.
+        call = later.store(
+            calls, name, pins=None if has_threads else False
+        )  # A drain need not wait for calls.
         if not has_threads:
             self._note_result(name, later.make(call))
 
     def _note_result(self, name: str, result: Any) -> None:
-        body = stored.store_value(result, f"the result of step {name!r}")
+        body = store_result(result, name)
         stop = result.code if isinstance(result, Stop) else None
         self._log.add("returned", body, step=name, stop=stop, exit_means="sequel")
 
