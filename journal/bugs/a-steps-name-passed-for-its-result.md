@@ -9,3 +9,5 @@
 **Fix.** The name refuses to be pickled or tested, so the program fails before its first step. A default for a result's name is refused, since `day=day` may mean either.
 
 **Test.** `test_a_mistake_in_the_program_runs_no_step` in `tests/steps/test_results.py`.
+
+The check for a loop's variable also missed one that only a helper function read, so each round loaded the last day. It now follows the script's functions.

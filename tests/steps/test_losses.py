@@ -1,5 +1,7 @@
 """Programs and steps whose process or node is lost."""
 
+import pytest
+
 from tests.steps.night import Night
 
 
@@ -138,3 +140,23 @@ def test_a_drain_does_not_wait_for_a_stored_call(cluster, tmp_path):
     night.wait_until_held()
     cluster.cli("drain", night.job()["node"])
     assert (night.wait(job), night.ids(), night.text()) == (0, [0, 1], "x")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call counts before its step's process ends")
+def test_the_exit_handlers_of_a_step_that_returns_a_call_outlast_a_loss(night):
+    night.write("""
+        @dl.step
+        def a():
+            __import__("atexit").register(tally)
+            return dl.later(plus(1).write_parquet, "table", overwrite=True)
+    """)
+    assert (night.submit(stop_at="after written"), night.text()) == (0, "x")
+
+
+def test_a_program_trains_although_its_working_directory_is_gone(night):
+    night.write("""
+        dl.connect()
+        os.mkdir("gone"), os.chdir("gone"), os.rmdir("../gone")
+        assert dl.train(add_up, dl.range(4), workers=1).values == [12]
+    """)
+    assert night.submit() == 0

@@ -167,6 +167,10 @@ def test_a_step_that_does_not_return_soundly_fails_the_job(night, run, body, cod
         ("dl.step(tally)\n1 / 0", "ZeroDivisionError"),
         ("dl.step(tally)()", "cannot be called"),
         ("good = dl.step(tally)\ndl.step(lambda: good and print(), name='b')", "or used as a value"),
+        (
+            "def load(): tally(text=day)\nfor day in 'ab': dl.step(lambda: load(), name=day)",
+            "only the last value of day",
+        ),
         ("if dl.step(tally): pass", "or used as a value"),
         ("dl.step(tally)\ndl.step(lambda tally=True: 0, name='b')", "take the default away"),
         ("dl.step(tally)\ndl.step(tally)", "is taken"),

@@ -42,7 +42,7 @@ def bytes_of_calls(cluster):
         ]
 
 
-def test_it_is_sealed_and_needs_its_token_on_a_rebuilt_cluster(make_cluster, tmp_path):
+def test_it_is_sealed_and_opens_on_a_cluster_that_has_unlocked_the_backup(make_cluster, tmp_path):
     first = make_cluster(backup=tmp_path / "backup")
     night = failed_night(first, tmp_path / "night")
     first.down()
@@ -52,9 +52,8 @@ def test_it_is_sealed_and_needs_its_token_on_a_rebuilt_cluster(make_cluster, tmp
         assert password not in data and password[::-1] not in data, path
 
     night.cluster = make_cluster(backup=tmp_path / "backup")
-    assert night.submit() == 1
-    assert "DRUMLINE_OLD_TOKEN" in night.output
-    assert night.submit(f"--env=DRUMLINE_OLD_TOKEN={first.token}") == 0
+    assert night.cluster.token != first.token
+    assert night.submit() == 0
     assert night.text() == "[True, 2000000]"
 
 

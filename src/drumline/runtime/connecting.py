@@ -13,6 +13,7 @@ from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import Caller, Libraries
 from drumline.runtime.context import current_worker, in_worker, is_submitted
 from drumline.runtime.failures import cause_of_exit, outermost_frame, shorten_uncaught_errors
+from drumline.runtime.job_log import job_log
 from drumline.runtime.session import Session, on_loop
 from drumline.runtime.tasks.client import Client, worker_client
 
@@ -65,6 +66,8 @@ def connect(
                     _submitted_as(),
                     has_own_libraries=bool(libraries),
                 )
+                if is_submitted():
+                    job_log().session = session
             else:
                 # A program that joins a cluster is spared these imports.
                 from drumline.runtime.private_sessions import start_private

@@ -4,10 +4,10 @@ import atexit
 import inspect
 import os
 import sys
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from importlib import import_module
-from types import FunctionType
 from typing import Any, NamedTuple, NoReturn, overload
 
 from drumline.errors import Error
@@ -15,7 +15,7 @@ from drumline.runtime.context import in_worker, is_submitted, program
 from drumline.runtime.failures import outermost_frame
 from drumline.runtime.job_log import job_log
 from drumline.steps.progress import PROGRAM
-from drumline.steps.shared_values import values_named_by
+from drumline.steps.shared_values import values_reached_by
 
 ALL_RESULTS = "done"
 LEFT_EARLY = (
@@ -50,7 +50,7 @@ class _Name:
 
 
 _declared: dict[str, Step] = {}
-_first_values: dict[str, dict[str, object]] = {}  # Of the variables that each step names, when declared.
+_first_values: dict[str, dict[tuple[object, str], object]] = {}  # Those that each step reached when declared.
 stops: list[Stop] = []  # Those that this process has made.
 
 
@@ -86,7 +86,7 @@ def step(
     declared = Step(fn, _results_for(name, fn), repeatable)
     if not program.has_steps:
         _await_end_of_program()
-    _declared[name], _first_values[name], program.has_steps = declared, values_named_by(fn), True
+    _declared[name], _first_values[name], program.has_steps = declared, values_reached_by(fn), True
     return _Name(name)
 
 
@@ -125,12 +125,13 @@ def _await_end_of_program() -> None:
 def declared_steps() -> dict[str, Step]:
     """Once the script has run to its end."""
     _refuse_after_effects()
-    codes = [each.fn.__code__ for each in _declared.values() if type(each.fn) is FunctionType]
+    codes = {name: getattr(inspect.unwrap(each.fn), "__code__", None) for name, each in _declared.items()}
+    uses = Counter(map(id, codes.values()))
     for name, each in _declared.items():
-        if type(each.fn) is FunctionType and codes.count(each.fn.__code__) > 1:
-            now = values_named_by(each.fn)
-            for variable, value in _first_values[name].items():
-                if now.get(variable) is not value:
+        if codes[name] and uses[id(codes[name])] > 1:
+            now = values_reached_by(each.fn)
+            for (user, variable), value in _first_values[name].items():
+                if now.get((user, variable)) is not value:
                     raise Error(
                         f"step {name!r} is one of a loop's, and would see only the last value of {variable}. "
                         f"Give it the parameter {variable}={variable}"

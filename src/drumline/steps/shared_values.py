@@ -29,6 +29,18 @@ def values_named_by(fn: Callable[..., Any]) -> dict[str, object]:
     return values
 
 
+def values_reached_by(fn: Callable[..., Any]) -> dict[tuple[object, str], object]:
+    """By function and name: those that it names, and those of the script's functions among them."""
+    values: dict[tuple[object, str], object] = {}
+    functions = [fn]
+    for each in functions:
+        for name, value in values_named_by(each).items():
+            values[each, name] = value
+            if type(value) is FunctionType and globals_of(value) and value not in functions:
+                functions.append(value)
+    return values
+
+
 @contextlib.contextmanager
 def telling_changes(fn: Callable[..., Any], tell: Callable[[list[str]], object]) -> Iterator[None]:
     """Names the values that the block changes. This only speaks, and no result rests on it."""
