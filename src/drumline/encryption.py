@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 # Each has earlier tokens, one on a line. Users set the first, and launchers the second from `old-tokens`.
 OLD_TOKEN_VARIABLE, KEPT_TOKEN_VARIABLE = "DRUMLINE_OLD_TOKEN", "DRUMLINE_KEPT_TOKEN"
+GIVEN_UP = "lost"  # In place of an old token. Everyone knows this word, so it must open nothing.
 GIVE_OLD_TOKEN = f"Put that token in ${OLD_TOKEN_VARIABLE}, or in `old-tokens` in the cluster's folder"
 _SALT_BYTES, _NONCE_BYTES, _TAG_BYTES = 16, 12, 16
 SEAL_BYTES = _SALT_BYTES + _TAG_BYTES  # What `seal` adds.
@@ -30,8 +31,13 @@ class BrokenSealError(OSError):
 
 
 def old_tokens() -> list[bytes]:
-    texts = (os.fsencode(os.environ.get(name, "")) for name in (KEPT_TOKEN_VARIABLE, OLD_TOKEN_VARIABLE))
-    return [token for text in texts for line in text.splitlines() if (token := line.strip())]
+    names = KEPT_TOKEN_VARIABLE, OLD_TOKEN_VARIABLE
+    return [token for name in names for token in tokens_in(os.environ.get(name, ""))]
+
+
+def tokens_in(text: str | bytes) -> list[bytes]:
+    lines = map(bytes.strip, os.fsencode(text).splitlines())
+    return [line for line in lines if line and line != GIVEN_UP.encode()]
 
 
 def tokens() -> list[bytes]:

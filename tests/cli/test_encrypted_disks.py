@@ -1,5 +1,7 @@
 """What a job prints, raises, spills or trains does not lie plain on the cluster's disks."""
 
+import shutil
+
 import numpy as np
 
 
@@ -58,3 +60,28 @@ assert [set(dl.get(ref)[::999]) for ref in refs] == [{77 + at} for at in range(1
 
 def test_spill_files_do_not_show_their_objects(make_cluster):
     (cluster := make_cluster(nodes=1, memory="32MB")).run(SPILL, cluster.disk("n0") / "store")
+
+
+def test_salvage_with_a_lost_token_gives_what_that_did_not_seal(make_cluster):
+    (cluster := make_cluster(nodes=1)).run(TRAIN)
+    cluster.down(), cluster.cli("token", "--new")
+    cluster.up().run(TRAIN)
+    cluster.down()
+    host = cluster.work / "host"  # As `drumline node` lays its folder out.
+    shutil.copytree(cluster.disk("n0") / "vault", host / "node" / "vault")
+    (host / "token").write_text(cluster.token)
+
+    def salvage(*words):
+        return cluster.cli("checkpoints", "salvage", host / "node", f"--dir={host}/none", *words, check=False)
+
+    listed = salvage()
+    assert listed.returncode and "r2" in listed.stdout and "another token" in listed.stderr
+    assert "another token" in salvage("--run=r1", "--to", cluster.work / "first.npz").stderr
+    assert "Wrote step" in salvage("--run=r2", "--to", cluster.work / "second.npz").stdout
+
+
+def test_a_new_token_keeps_the_one_in_the_environment(make_cluster):
+    (cluster := make_cluster(up=False)).cli(
+        "token", "--new", env={"DRUMLINE_TOKEN": "made-up-token-of-a-host"}
+    )
+    assert (cluster.dir / "old-tokens").read_text() == "made-up-token-of-a-host\n"

@@ -7,11 +7,12 @@ Release 0.7.0 wrote the first, and the second is that one after `backup upgrade`
 import itertools
 import shutil
 import tarfile
+import threading
 from pathlib import Path
 
 import pytest
 
-from drumline.backup.layout import Backup
+from drumline.backup.layout import CLAIM, Backup
 from drumline.backup.places import Folder
 from drumline.backup.seal import recovery_key
 from drumline.backup.upgrade import upgrade
@@ -62,6 +63,7 @@ def files_in(folder):
 
 def test_a_half_finished_run_resumes_with_its_bits_and_the_recovery_key_alone(make_cluster, tmp_path):
     folder, old, new = unpacked(PLAIN, tmp_path), make_cluster(up=False), make_cluster(up=False)
+    assert "the cluster's token is needed" in old.cli("backup", "upgrade", folder, check=False).stderr
     old.with_token(TOKEN)
     options = "--nodes=2", "--slots=2", f"--backup={folder}"
     assert "backup upgrade" in old.cli("up", *options, check=False).stderr
@@ -136,7 +138,7 @@ def test_nothing_is_sealed_if_the_key_cannot_be_shown(tmp_path):
         upgrade(Folder(str(folder)), [TOKEN], fail)
     with pytest.raises(BrokenPipeError):
         Backup(Folder(str(tmp_path / "new")), [TOKEN]).create(fail)
-    assert files_in(tmp_path) == before
+    assert files_in(tmp_path) == before | {folder / "upgrade.lock": b""}
 
 
 def test_a_sealed_backup_shows_no_name_state_or_token(tmp_path):
@@ -171,3 +173,68 @@ def test_the_recovery_key_needs_no_other_file_and_the_owner_puts_the_token_back(
     assert contents(folder, recovery_key(TOKEN)) == expected == contents(folder)
     (backup := Backup(Folder(str(folder)), [recovery_key(TOKEN)])).listing()
     assert backup.seal.kept_tokens() == [TOKEN]
+
+
+def test_a_backup_that_has_lost_its_tokens_is_not_sealed_again_under_another(tmp_path):
+    expected = contents(folder := unpacked(SEALED, tmp_path))
+    shutil.rmtree(folder / "seal")
+    with pytest.raises(Error, match="backup unlock"):
+        contents(folder, b"another")
+    with pytest.raises(Error, match="backup unlock"):
+        upgrade(Folder(str(folder)), [b"another"], print)
+    assert contents(folder, recovery_key(TOKEN)) == expected
+
+
+def test_init_begins_no_second_key_beside_what_a_killed_one_left(tmp_path):
+    with pytest.raises(KilledError):
+        Backup(Dying(tmp_path, 1), [TOKEN]).create(print)
+    with pytest.raises(Error, match="another token"):
+        Backup(Folder(str(tmp_path)), [b"another"]).create(print)
+    Backup(Folder(str(tmp_path)), [b"another", TOKEN]).create((shown := []).append)
+    assert shown == [recovery_key(TOKEN)]
+
+
+def test_release_0_7_0_refuses_a_sealed_backup_that_no_cluster_has_claimed(tmp_path):
+    """It goes by the endings in `clusters/`, and would otherwise write copies that nothing opens."""
+    Backup(Folder(str(new := tmp_path / "new")), [TOKEN]).create(print)
+    shutil.rmtree((old := unpacked(PLAIN, tmp_path)) / "clusters")
+    upgrade(Folder(str(old)), [TOKEN], print)
+    for folder in new, old:
+        assert [CLAIM.fullmatch(path.name)[3] for path in folder.glob("clusters/*")] == ["2"]
+        assert contents(folder)[1] == []
+
+
+def test_an_upgrade_waits_for_another_in_the_same_folder(tmp_path):
+    def start_second(key):
+        second.start()
+        second.join(0.5)
+        assert second.is_alive()
+
+    folder, shown = unpacked(PLAIN, tmp_path), []
+    second = threading.Thread(target=upgrade, args=[Folder(str(folder)), [b"another", TOKEN], shown.append])
+    upgrade(Folder(str(folder)), [TOKEN], start_second)
+    second.join()
+    assert shown == [recovery_key(TOKEN)]
+    assert contents(folder) == contents(unpacked(SEALED, tmp_path / "sealed"))
+
+
+class Overtaken:
+    """A place without locks, where another upgrade runs just after this one has read a pack."""
+
+    def __init__(self, folder, overtakes=True):
+        self._folder, self._overtakes = Folder(str(folder)), overtakes
+
+    def __getattr__(self, name):
+        return getattr(self._folder, name)
+
+    def read(self, path):
+        data = self._folder.read(path)
+        if "pack-" in path and self._overtakes:
+            self._overtakes = False
+            upgrade(Overtaken(self.url, overtakes=False), [TOKEN], print)
+        return data
+
+
+def test_two_upgrades_at_once_seal_nothing_twice(tmp_path):
+    upgrade(Overtaken(folder := unpacked(PLAIN, tmp_path)), [TOKEN], print)
+    assert contents(folder) == contents(unpacked(SEALED, tmp_path / "sealed"))

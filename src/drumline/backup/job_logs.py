@@ -8,6 +8,7 @@ import msgspec
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 from msgspec.structs import replace
 
+from drumline import encryption
 from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
 from drumline.backup.series import SeriesFiles
@@ -39,9 +40,8 @@ class LogFiles:
 
     def __init__(self, place: Place, *tokens: bytes) -> None:
         self._place, self._backup = place, Backup(place, tokens)
-        self._seals = [Fernet(log_secret(token)) for token in tokens]
-        self._seal = MultiFernet(self._seals)
-        self._series = SeriesFiles(place, self._seal)
+        self._secrets = list(map(log_secret, tokens))
+        self._series = SeriesFiles(place, self._secrets)
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
         self._check_id(order)  # Or it would write below a mount that has gone.
@@ -104,10 +104,9 @@ class LogFiles:
         return found
 
     def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
-        seals = MultiFernet([*self._seals, *([Fernet(old_secret)] if old_secret else [])])
+        parts = {(path := file.path(order.key)): self._place.read(path) for file in chain}
         records: dict[str, bytes | None] = {}
-        for file in chain:
-            opened = seals.decrypt(self._place.read(file.path(order.key)))
+        for opened in _opened(parts, [*self._secrets, *old_secret.split()]):
             records |= msgspec.msgpack.decode(opened, type=dict[str, bytes | None])
         return {name: record for name, record in records.items() if record is not None}
 
@@ -146,7 +145,7 @@ class LogFiles:
         return bool(_calls_in(names) - _calls_in(order.changes))
 
     def _add(self, order: WriteLog, file: LogFile, changes: dict[str, bytes | None]) -> dict[str, int]:
-        sealed = self._seal.encrypt(msgspec.msgpack.encode(changes))
+        sealed = encryption.seal(msgspec.msgpack.encode(changes), self._secrets[0], file.path(order.key))
         self._place.write(file.path(order.key), sealed)
         return {file.name: len(sealed)}
 
@@ -156,6 +155,14 @@ class LogFiles:
 
     def _finished(self, order: LogOrder) -> list[str]:
         return [name for name in self._backup.finished_keys() if name.startswith(order.key)]
+
+
+def _opened(parts: dict[str, bytes], secrets: list[bytes]) -> list[bytes]:
+    """Raises `InvalidToken` unless each was sealed for its path, or 0.7.0 wrote them all."""
+    opened = [data for path, part in parts.items() if (data := encryption.unseal(part, secrets, path))]
+    if len(opened) == len(parts):
+        return opened
+    return list(map(MultiFernet(map(Fernet, secrets)).decrypt, parts.values()))
 
 
 def _chain(files: dict[LogFile, int]) -> dict[LogFile, int]:

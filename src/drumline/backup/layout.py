@@ -13,7 +13,7 @@ import xxhash
 from msgspec import Struct
 
 from drumline.backup.places import Place
-from drumline.backup.seal import Seal, recovery_key
+from drumline.backup.seal import FORMAT_MARK, Seal
 from drumline.durable import Versioned
 from drumline.encryption import SEAL_BYTES
 from drumline.errors import DataLostError, Error
@@ -88,14 +88,14 @@ class Backup:
     """No data is written twice: each try at a copy has a folder of its own. Other files are left alone."""
 
     def __init__(self, place: Place, tokens: Sequence[bytes] = ()) -> None:
-        self._place, self._tokens, self.seal = place, tokens, Seal(place, tokens)
+        self._place, self.seal = place, Seal(place, tokens)
         self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
 
     def claims(self) -> list[tuple[int, str]]:
         claims = [claim for name in self._place.sizes("clusters") if (claim := CLAIM.fullmatch(name))]
         for claim in claims:
             self._check_version(int(claim[3]))
-        return sorted({(int(claim[1]), claim[2]) for claim in claims})
+        return sorted({(int(claim[1]), claim[2]) for claim in claims if int(claim[1])})
 
     def claim(self, number: int, cluster: str) -> None:
         self._place.write(f"clusters/{number}-{cluster}.v{VERSION}", b"")
@@ -103,9 +103,9 @@ class Backup:
     def create(self, show_key: Callable[[bytes], None]) -> None:
         if self.listing().id:
             raise Error(f"{self._place.url} already holds a backup")
-        self.seal.key = recovery_key(self._tokens[0])
-        show_key(self.seal.key)
+        self.seal.begin(show_key)
         self.seal.keep_tokens()
+        self._place.write(FORMAT_MARK, b"")
         self.write_id(secrets.token_hex(16))
 
     def write_id(self, id: str) -> None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from drumline import encryption
 from drumline.backup.places import Place
@@ -11,6 +11,7 @@ from drumline.errors import Error
 RECOVERY_VARIABLE = "DRUMLINE_RECOVERY_KEY"
 RECOVERY_KEY = re.compile(rb"recovery-[0-9a-f]{64}")
 UPGRADING = "seal/upgrading"
+FORMAT_MARK = "clusters/0-sealed.v2"  # Earlier releases take it for a claim, and so refuse the backup.
 _TOKEN = re.compile(r"token-[0-9a-f]{24}")
 _DESCRIPTION = re.compile(r"[^/]+/run-\d+")
 
@@ -57,7 +58,18 @@ class Seal:
 
     @property
     def is_begun(self) -> bool:
-        return any(_TOKEN.fullmatch(name) for name in self._names) or self.is_upgrading
+        """Under any key. Runs may be sealed although `seal/` has been lost."""
+        if any(map(_TOKEN.fullmatch, self._names)) or self.is_upgrading:
+            return True
+        return any(name.endswith(".v2") for name in self._place.sizes("clusters")) and any(
+            self._descriptions()
+        )
+
+    def begin(self, show_key: Callable[[bytes], None]) -> None:
+        """A backup has only one key, so one that is in use stays."""
+        if not (self.key or self.is_begun):
+            self.key = self._keys[0]
+        show_key(self.require_key())
 
     @property
     def is_upgrading(self) -> bool:
@@ -85,8 +97,11 @@ class Seal:
         self._place.write(path, encryption.seal(data, self.require_key(), path))
 
     def read(self, path: str) -> bytes | None:
+        return self.opened(path, self._place.read(path))
+
+    def opened(self, path: str, data: bytes) -> bytes | None:
         """None unless it was sealed for this path, under this backup's key."""
-        return encryption.unseal(self._place.read(path), [self.key] if self.key else [], path)
+        return encryption.unseal(data, [self.key] if self.key else [], path)
 
     def keep_tokens(self) -> None:
         """Before anything is written that may need one, so that the recovery key alone opens all."""

@@ -2,8 +2,7 @@
 
 import re
 
-from cryptography.fernet import InvalidToken, MultiFernet
-
+from drumline import encryption
 from drumline.backup.layout import Backup
 from drumline.backup.places import Place
 from drumline.protocol.job_log_messages import SeriesPlace
@@ -14,8 +13,8 @@ _ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
 class SeriesFiles:
     """A key's entry is written before its job does anything, and counts until the key is closed."""
 
-    def __init__(self, place: Place, seal: MultiFernet) -> None:
-        self._place, self._seal = place, seal
+    def __init__(self, place: Place, secrets: list[bytes]) -> None:
+        self._place, self._secrets = place, secrets
 
     def open_keys(self, series: str) -> dict[str, str]:
         """Each one's file, oldest first."""
@@ -26,10 +25,8 @@ class SeriesFiles:
         return entries
 
     def name_in(self, path: str) -> str:
-        try:
-            return self._seal.decrypt(self._place.read(path)).decode()
-        except InvalidToken:
-            return "KEY"  # Only the name is lost with the token. The key can still be given.
+        """Only the name is lost with the token. The key can still be given."""
+        return (encryption.unseal(self._place.read(path), self._secrets, path) or b"KEY").decode()
 
     def join(self, place: SeriesPlace, key: str) -> None:
         entries = self._entries(place.series)
@@ -37,9 +34,8 @@ class SeriesFiles:
             last = max(
                 (int(path.rpartition("/")[2].partition("-")[0]) for path in entries.values()), default=0
             )
-            self._place.write(
-                f"series/{place.series}/{last + 1}-{key}", self._seal.encrypt(place.name.encode())
-            )
+            path = f"series/{place.series}/{last + 1}-{key}"
+            self._place.write(path, encryption.seal(place.name.encode(), self._secrets[0], path))
 
     def _entries(self, series: str) -> dict[str, str]:
         found = filter(None, map(_ENTRY.fullmatch, self._place.sizes(f"series/{series}")))

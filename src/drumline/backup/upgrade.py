@@ -1,11 +1,13 @@
 """Seals a backup of format 1 in its place. Whatever a kill leaves, the next try goes on from."""
 
+import contextlib
+import fcntl
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
-from drumline.backup.layout import CLAIM, VERSION, Backup
-from drumline.backup.places import Place
-from drumline.backup.seal import UPGRADING, recovery_key
+from drumline.backup.layout import Backup
+from drumline.backup.places import Folder, Place
+from drumline.backup.seal import FORMAT_MARK, UPGRADING, Seal
 from drumline.errors import Error
 
 _DATA = re.compile(r"[^/]+/(?:pack|run)-\d+(\.new)?")
@@ -16,31 +18,37 @@ def upgrade(place: Place, tokens: Sequence[bytes], show_key: Callable[[bytes], N
     backup = Backup(place, tokens)
     if not backup.listing().id:
         raise Error(f"{place.url} holds no backup")
-    seal = backup.seal
-    is_new = not (seal.key or seal.is_begun)
-    if is_new:
-        seal.key = recovery_key(tokens[0])
-    show_key(seal.require_key())
-    if is_new:
-        seal.write(UPGRADING, b"")
-    elif not seal.is_upgrading:
-        return
-    elif seal.read(UPGRADING) is None:
-        raise Error(f"no upgrade wrote {place.url}/{UPGRADING}. Remove that file")
-    seal.keep_tokens()
-    _raise_claims(place)
+    with _alone_in(place):
+        is_new = not (seal := backup.seal).find_key()
+        seal.begin(show_key)
+        if is_new:
+            seal.write(UPGRADING, b"")
+        elif not seal.is_upgrading:
+            return
+        elif seal.read(UPGRADING) is None:
+            raise Error(f"no upgrade wrote {place.url}/{UPGRADING}. Remove that file")
+        seal.keep_tokens()
+        place.write(FORMAT_MARK, b"")
+        _seal_runs(place, seal)
+        place.delete(UPGRADING)
+
+
+def _seal_runs(place: Place, seal: Seal) -> None:
     for name in place.sizes("runs"):
         if match := _DATA.fullmatch(name):
+            path = f"runs/{name}"
             if match[1]:
-                place.delete(f"runs/{name}")
-            elif seal.read(path := f"runs/{name}") is None:
-                seal.write(path, place.read(path))
-    place.delete(UPGRADING)
+                place.delete(path)
+            # It is read once, since another upgrade may seal it meanwhile.
+            elif seal.opened(path, data := place.read(path)) is None:
+                seal.write(path, data)
 
 
-def _raise_claims(place: Place) -> None:
-    """Earlier releases then refuse the backup, and do not take its sealed files for damaged ones."""
-    for name in place.sizes("clusters"):
-        if (claim := CLAIM.fullmatch(name)) and int(claim[3]) < VERSION:
-            place.write(f"clusters/{claim[1]}-{claim[2]}.v{VERSION}", b"")
-            place.delete(f"clusters/{name}")
+@contextlib.contextmanager
+def _alone_in(place: Place) -> Iterator[None]:
+    """Two writers of one file in a folder would mix their bytes in its draft. S3 has no drafts."""
+    with contextlib.ExitStack() as stack:
+        if isinstance(place, Folder):
+            with contextlib.suppress(OSError):  # It may be read-only, or have no locks.
+                fcntl.flock(stack.enter_context(open(f"{place.url}/upgrade.lock", "ab")), fcntl.LOCK_EX)
+        yield

@@ -25,12 +25,18 @@ def init(place: Where, dir: Dir = None) -> None:
     """Begin a new, empty backup, and print its recovery key. Do it once, while its disk is mounted."""
     folder = ClusterFolder(dir)
     Backup(found := _place(place, folder), _tokens_to_seal_with(folder)).create(_show_key)
-    print(f"{found.url} is a new backup. Give it to a cluster with --backup.")
+    where = "$DRUMLINE_TOKEN" if given_token() else folder.token_file
+    print(f"{found.url} is a new backup. Give it with --backup to the cluster whose token is in {where}.")
 
 
 def upgrade(place: Where, dir: Dir = None) -> None:
     """Seal a backup of 0.7.0 or earlier, and print its recovery key. Its clusters must be stopped."""
     folder = ClusterFolder(dir)
+    if not (given_token() or folder.token_file.exists()):
+        raise LaunchError(
+            f"the cluster's token is needed, in {folder.token_file} or $DRUMLINE_TOKEN. "
+            "If it is lost, make the new cluster's with `drumline token`"
+        )
     upgrading.upgrade(found := _place(place, folder), _tokens_to_seal_with(folder), _show_key)
     print(f"{found.url} is sealed.")
 

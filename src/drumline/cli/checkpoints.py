@@ -20,6 +20,7 @@ from drumline.launch.folder import ClusterFolder
 from drumline.protocol.backup_messages import AwaitRemoval, RestoreRun
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GangStatus, GetStatus
+from drumline.storage.artifact_files import identify
 
 Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
 File = Annotated[Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")]
@@ -107,16 +108,30 @@ def salvage(
 
     if (run is None) != (to is None):
         raise Error("--run and --to go together")
-    homes = [dir, *(folder.absolute().parent.parent for folder in folders)]
-    found = saved_in(folders, [token for home in homes for token in known_tokens(ClusterFolder(home))])
+    tokens = [token for home in (dir, *map(_home_of, folders)) for token in known_tokens(ClusterFolder(home))]
+    locked: dict[Path, Error] = {}
+    found = saved_in(folders, tokens, locked.__setitem__)
     if run is None or to is None:
         rows = [(c.artifact.owner, c.artifact.step, c.artifact.final, str(c.path.parents[1])) for c in found]
-        return print_table(["run", "step", "final", "folder"], rows)
-    if not (newest := next((copy for copy in found if copy.artifact.owner == run), None)):
+        print_table(["run", "step", "final", "folder"], rows)
+        if locked:
+            raise next(iter(locked.values()))
+        return
+    newest = next((copy for copy in found if copy.artifact.owner == run), None)
+    for path, error in locked.items():  # A lost token costs only what it sealed, and hides no newer step.
+        if not (newest and (it := identify(path)) and (it.run != run or it.step <= newest.artifact.step)):
+            raise error
+    if not newest:
         raise Error(f"these folders hold no saved checkpoint of the run {run!r}")
     _write_state(
         run, lambda: (newest.artifact.step, _with_tables(state_of(newest), tables_of(newest))), to, overwrite
     )
+
+
+def _home_of(node: Path) -> Path:
+    """The cluster's folder, as `drumline up` or `drumline node` lays it out."""
+    parent = node.resolve().parent
+    return parent.parent if parent.name == "nodes" else parent
 
 
 def _with_tables(state: State, tables: State) -> State:

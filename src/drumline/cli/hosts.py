@@ -1,5 +1,6 @@
 """Commands for a cluster that spans hosts."""
 
+import os
 from typing import Annotated
 
 from typer import Argument, Option
@@ -7,6 +8,7 @@ from typer import Argument, Option
 from drumline.cli.cluster import Backup, Memory, Slots
 from drumline.cli.common import Dir, ask
 from drumline.launch import hosts
+from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing
@@ -94,6 +96,8 @@ def token(
         if new:
             if any(map(Daemon.running_from, folder.path.glob("run/*.pid"))):
                 raise LaunchError("the cluster is running. First stop it, with `drumline down`")
+            if given_token() and not folder.token_file.exists():
+                folder.keep_old_tokens([os.fsencode(given_token())])
             folder.replace_token(prefix)
         token = folder.ensure_token(prefix)
     if unencrypted and not opts_out(token.encode()):

@@ -83,6 +83,8 @@ def slurm(
         token = given_token() or home.ensure_token()
     address = f"{host or _own_address(count)}:{split_address(ports.choose_addresses(1)[0])[1]}"
     os.environ.update(Endpoint([address], token).variables | home.old_token_variables())
+    if dir:
+        os.environ["DRUMLINE_DIR"] = str(home.path)  # Salvage needs the token that is there.
     _ignore_warnings()
     with contextlib.ExitStack() as cleanup:
         children = _Children(cleanup)
@@ -251,9 +253,10 @@ def _temporary(
                 path.rename(Path(kept, path.name))
             note(f"drumline: the files saved in the program's copy are now in {host}:{kept}")
         if any(node.glob(f"{CHECKPOINT_FOLDER}/*.bundle")) and not may_lose_checkpoints():
+            words = shlex.join([str(node), *_options(dir=os.environ.get("DRUMLINE_DIR"))])
             note(
                 f"drumline: {host}:{folder} is kept, since it may have a checkpoint's only copies. To "
-                f"recover them, run this there: drumline checkpoints salvage {shlex.quote(str(node))}"
+                f"recover them, run this there: drumline checkpoints salvage {words}"
             )
         elif not is_cleared:
             note(f"drumline: {host}:{folder} is kept, since it has files saved in the program's copy")

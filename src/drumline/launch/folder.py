@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from drumline.durable import Versioned, make_folder, replace_file
-from drumline.encryption import KEPT_TOKEN_VARIABLE, old_tokens
+from drumline.encryption import KEPT_TOKEN_VARIABLE, old_tokens, tokens_in
 from drumline.launch.failures import LaunchError
 
 FORMAT_VERSION = 1
@@ -103,8 +103,8 @@ class ClusterFolder:
 
     def old_tokens(self) -> list[bytes]:
         """The folder's, and those in the environment. They open what was sealed before a change."""
-        kept = self.old_tokens_file.read_bytes().splitlines() if self.old_tokens_file.exists() else []
-        return list(dict.fromkeys(filter(None, map(bytes.strip, [*kept, *old_tokens()]))))
+        kept = self.old_tokens_file.read_bytes() if self.old_tokens_file.exists() else b""
+        return list(dict.fromkeys([*tokens_in(kept), *old_tokens()]))
 
     def old_token_variables(self) -> dict[str, str]:
         tokens = self.old_tokens()

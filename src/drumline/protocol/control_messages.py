@@ -493,7 +493,7 @@ class Submit(Request[str], id=124):
     timeout_s: float | None = None
     priority: int = 0
     full: list[str] = []  # The nodes that had no room for the program.
-    old_secret: bytes = b""  # Opens its key's log in the backup, if the token has changed. It is not stored.
+    old_secret: bytes = b""  # One for each old token, between spaces, for its key's log. It is not stored.
     abandon: list[str] = []  # Unfinished keys of its series.
 
 

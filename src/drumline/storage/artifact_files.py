@@ -4,7 +4,7 @@ import contextlib
 import errno
 import os
 import struct
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,6 +25,10 @@ _MOST_READ_BYTES = 2**30  # One system call gives less than 2 GiB.
 _HEADER = struct.Struct("<8sII32s")  # Magic, format, the manifest's length, and a digest of those two.
 _MAGIC = b"DRUMBNDL"
 _MANIFEST = "manifest"
+
+
+class LockedError(Error):
+    """A sound bundle that none of the tokens opens."""
 
 
 class PartExtent(NamedTuple):
@@ -215,11 +219,13 @@ def read_layout(path: Path, tokens: Sequence[bytes]) -> ArtifactLayout | None:
             if opened := encryption.unseal(manifest, [token], _MANIFEST):
                 return _layout(path.parent, header + manifest, opened, token)
         # It matches its digest, so it is not damaged, and must not be replaced or given up.
-        raise Error(f"{path} is sealed under another token. {encryption.GIVE_OLD_TOKEN}")
+        raise LockedError(f"{path} is sealed under another token. {encryption.GIVE_OLD_TOKEN}")
     return None
 
 
-def scan(folder: Path, tokens: Sequence[bytes]) -> Scan:
+def scan(
+    folder: Path, tokens: Sequence[bytes], on_locked: Callable[[Path, LockedError], None] | None = None
+) -> Scan:
     make_folder(folder)
     files = set(folder.iterdir())
     revisions: dict[str, int] = {}
@@ -230,7 +236,14 @@ def scan(folder: Path, tokens: Sequence[bytes]) -> Scan:
     found = Scan([], [], {}, [])
     for path in sorted(path for path in files if path.suffix == ".bundle"):
         revision = revisions.get(path.stem)
-        if layout := read_layout(path, tokens):
+        try:
+            layout = read_layout(path, tokens)
+        except LockedError as error:
+            if not on_locked:
+                raise
+            on_locked(path, error)
+            layout = None
+        if layout:
             (found.intact if is_intact(layout) else found.doubted).append(ScannedArtifact(layout, revision))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
         else:

@@ -1,6 +1,6 @@
 """Reading saved checkpoints straight from nodes' folders, which it leaves as they are."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,14 +14,16 @@ from drumline.training.checkpoints.reader import whole_tables
 from drumline.training.tables.saved import saved_table
 
 
-def saved_in(folders: Iterable[Path], tokens: Sequence[bytes]) -> list[ArtifactLayout]:
+def saved_in(
+    folders: Iterable[Path], tokens: Sequence[bytes], on_locked: Callable[[Path, Error], None] | None = None
+) -> list[ArtifactLayout]:
     """The intact copies of checkpoints whose commit is noted. Each run's highest step comes first."""
     copies: list[ArtifactLayout] = []
     parts: dict[Artifact, dict[str, PartExtent]] = {}
     for folder in folders:
         if not (checkpoints := folder / CHECKPOINT_FOLDER).is_dir():
             raise Error(f"{folder} is not a node's folder: it has no {CHECKPOINT_FOLDER}/")
-        found = artifact_files.scan(checkpoints, tokens).intact
+        found = artifact_files.scan(checkpoints, tokens, on_locked).intact
         copies += [copy for copy, revision in found if revision is not None and copy.artifact.owner[0] == "r"]
         parts |= {copy.artifact: copy.parts for copy, _ in found}
     copies = [copy for copy in copies if copy.artifact.owner == copy.artifact.run]

@@ -9,10 +9,9 @@ from typing import Any, NoReturn
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from drumline.encryption import OLD_TOKEN_VARIABLE, old_tokens
+from drumline.encryption import GIVEN_UP, OLD_TOKEN_VARIABLE, old_tokens
 from drumline.errors import ResumeError
 
-_GIVEN_UP = "lost"
 _CHUNK_BYTES = 8 * 2**20  # The cipher takes less than 2 GiB at once.
 _ASK = (
     ", and its checkpoint was saved under another token, which alone opens that value. Put that cluster's "
@@ -54,9 +53,9 @@ def unseal_object(sealed: Sealed, label: str) -> Any:
 
 def require_old_token(why: str) -> None:
     """Returns only if the user has given that token up."""
-    if os.environ.get(OLD_TOKEN_VARIABLE, "").strip() != _GIVEN_UP:
+    if os.environ.get(OLD_TOKEN_VARIABLE, "").strip() != GIVEN_UP:
         raise ResumeError(
-            f"{why}{_ASK}{OLD_TOKEN_VARIABLE}={_GIVEN_UP} goes on with the value that set-up gives"
+            f"{why}{_ASK}{OLD_TOKEN_VARIABLE}={GIVEN_UP} goes on with the value that set-up gives"
         )
 
 
