@@ -4,6 +4,7 @@ Both fixtures are of a cluster that ran PROGRAM under TOKEN, and was lost during
 Release 0.7.0 wrote the first, and the second is that one after `backup upgrade`.
 """
 
+import contextlib
 import itertools
 import shutil
 import tarfile
@@ -14,7 +15,7 @@ import pytest
 
 from drumline.backup.layout import CLAIM, Backup
 from drumline.backup.places import Folder
-from drumline.backup.seal import recovery_key
+from drumline.backup.seal import Seal, recovery_key
 from drumline.backup.upgrade import upgrade
 from drumline.errors import DataLostError, Error
 
@@ -238,3 +239,16 @@ class Overtaken:
 def test_two_upgrades_at_once_seal_nothing_twice(tmp_path):
     upgrade(Overtaken(folder := unpacked(PLAIN, tmp_path)), [TOKEN], print)
     assert contents(folder) == contents(unpacked(SEALED, tmp_path / "sealed"))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a cluster does not remember which key its backup has")
+def test_a_leaked_old_token_does_not_get_the_new_one_from_a_new_backup(tmp_path):
+    place, tokens = Folder(str(tmp_path)), [b"new", b"leaked"]
+    Backup(place, tokens).create(print)
+    shutil.rmtree(tmp_path / "seal")
+    (planted := Seal(place, [b"leaked"])).key = recovery_key(b"leaked")
+    planted.keep_tokens()
+    with contextlib.suppress(Error):
+        (backup := Backup(place, tokens)).checked_listing()
+        backup.seal.keep_tokens()
+    assert b"new" not in planted.kept_tokens()
