@@ -61,7 +61,8 @@ def plain(tmp_path):
 
 def test_a_stored_backup_gives_its_models_whole(folder, make_cluster):
     cluster = make_cluster(up=False).with_token(TOKEN).up(nodes=2, slots=2, backup=folder)
-    total = cluster.run(PROGRAM, "new").stdout.split()[0]
+    blocks = PROGRAM.replace("workers=2,", "workers=2, shuffle='blocks',")  # As the stored run shuffled.
+    total = cluster.run(blocks, "new").stdout.split()[0]
     load = "import drumline as dl; "
     load += "print(dl.load_checkpoint('whole').state['total'][0], dl.load_checkpoint('r2').step)"
     assert cluster.run(load).stdout.split() == [total, "8"]
