@@ -31,7 +31,7 @@ def first():
 @dl.step(repeatable=True)
 def train(first):
     rows = dl.range(100).with_columns(note=pl.lit(first))
-    return dl.later(dl.train, lambda gang: fit(gang, first), rows, workers=2, name="model", checkpoint_every=4)
+    return dl.later(dl.train, lambda it: fit(it, first), rows, workers=2, name="model", checkpoint_every=4)
 
 @dl.step
 def last(train):
