@@ -30,13 +30,11 @@ Seed 91010 puts four ranks on a node of two slots. Those and the relay took 325 
 
 Each rank without a slot now takes 75 out of the store before it starts: pinned extents whose pages go back to the kernel. The arena's file grows by that much, so executors see that they may not borrow it. A measured size was not used, since a rank is still small when it must take its room. The driver lets no more ranks share a slot than it and its part of the store can hold. That counts two for the slot itself, or no gang could share slots on small stores. So a store with under 100 for each extra rank gives less than they need, and executors on lent slots can then pass the bound. That rest is open.
 
-## A function's first frame: mended
+## A function's first frame: open
 
 A node of one slot held 179 beside its store while a function made 1,000 rows of each. The function's first frame has 8 KiB, and it returned 54 MiB for that. Later frames are sized by that growth. With a first frame of 1 KiB the peak was 151.
 
-Any size in bytes only moves the growth at which the bound is passed, so the first frame now has one row. What frames under 8 KiB return sizes only the next one. Otherwise a function with a result of a fixed size would keep its frames tiny for good. A record of version 7 keeps the old frames.
-
-The case above still peaks at 147 to 159 on a host with four times its load. Results of a half or a quarter of the size, and shuffling frames of 8, each left 151 to 156, so they were not kept. The likely cause is freed memory that is given back too late. That rest is open.
+Any size in bytes only moves the growth at which the bound is passed. A first frame of one row (6e3550fe) peaked at 147 to 159 on a busy host, and [gave wrong answers](first-frame-of-one-row.md), so it was taken back. The manual promises a function 8 KiB, and nothing can know what it will make of those.
 
 ## A whole block: mended
 

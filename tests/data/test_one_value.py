@@ -90,6 +90,13 @@ def test_a_function_gets_large_blocks_whole(between, count):
         assert rows.map_batches(height).collect()["len"].to_list() == [count] * 2
 
 
+def test_a_functions_first_block_has_8_kib_so_a_small_table_comes_in_one():
+    table = dl.from_polars(pl.DataFrame({"x": [3.0, 1.0, 4.0]}))
+    shares = table.map_batches(lambda frame: frame.select(c("x") / c("x").sum()))
+    assert shares.collect()["x"].to_list() == [0.375, 0.125, 0.5]
+    assert dl.range(100_000).map_batches(height).collect()["len"][0] >= 1000
+
+
 def test_shared_blocks_stay_whole_and_apart():
     rows = dl.concat([dl.range(1_500_000, blocks=1), dl.range(20, blocks=2)])
     heights = dl.concat([rows.map_batches(height), rows.map_batches(height)]).collect()

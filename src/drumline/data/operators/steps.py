@@ -1,7 +1,6 @@
 """Steps that need no rows but their own partition's."""
 
 import contextlib
-import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce
@@ -19,7 +18,8 @@ from drumline.data.planner import sizes
 from drumline.errors import PlanError, TaskError
 from drumline.runtime.failures import task_error
 
-# What a function returns for less than this may be a fixed amount, so it sizes only the next frame.
+# A function's first frame is this small, in case it returns a thousand times as much. Programs count on
+# getting a smaller table in one call.
 TRIAL_BYTES = 8 * 2**10
 TRIAL_STEP = 64  # Each further frame is at most this much larger, since a small one may show too little.
 ALL_ROWS = "__drumline_all"  # A key that is true in every row.
@@ -104,10 +104,9 @@ class CallFunction:
     declared: pl.Schema | None
     keep_frames: bool
     memory: int = 0
-    tries_one_row: bool = True  # Since a row may give any amount. A run of 0.7.0 begins with `TRIAL_BYTES`.
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
-        allowed_bytes, growth = None if self.tries_one_row else TRIAL_BYTES, 1.0
+        allowed_bytes, growth = TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
         for frame in frames:
@@ -116,8 +115,6 @@ class CallFunction:
                     yield from (result.clear() for result in self._call(context, frame))
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
-                if allowed_bytes is None:
-                    allowed_bytes = math.ceil(row_bytes)
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
                 given, largest = frame.slice(start, rows), 1
                 for result in self._call(context, given):
@@ -125,10 +122,8 @@ class CallFunction:
                     yield result
                     del result
                 start += rows
-                latest = max(largest / (given_bytes := given.height * row_bytes), growth)
-                if given_bytes >= TRIAL_BYTES or not self.tries_one_row:
-                    growth = latest
-                allowed_bytes = min(int(sizes.FRAME_BYTES / latest), TRIAL_STEP * max(allowed_bytes, 1))
+                growth = max(largest / (given.height * row_bytes), growth)
+                allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
                 del given
             del frame  # Or it would be held while earlier steps make the next.
 

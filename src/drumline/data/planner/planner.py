@@ -99,7 +99,7 @@ async def plan_last_stage(
                 types = await learn_schema(query, f"{keys[node]}.keys", inputs[0]) or pl.Schema()
             key_splits.check_keys(node, types)
         if isinstance(node, nodes.MapBatches):
-            flow = _call(node, inputs[0], query.saved.version)
+            flow = _call(node, inputs[0])
         else:
             flow = await planner.build(inputs, schema)
         flow = replace(flow, schema=schema, properties=known[node])
@@ -400,11 +400,9 @@ class _Operators(NodePlanner):
         return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
 
 
-def _call(node: nodes.MapBatches, flow: Flow, version: int) -> Flow:
+def _call(node: nodes.MapBatches, flow: Flow) -> Flow:
     label, is_whole = function_label(node), flow.keep_frames
-    step = steps.CallFunction(
-        label, node.fn, node.declared, is_whole, node.memory, tries_one_row=version >= 8
-    )
+    step = steps.CallFunction(label, node.fn, node.declared, is_whole, node.memory)
     return flow.with_whole_blocks(label).then(label, step, may_grow=True)
 
 
