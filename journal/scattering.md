@@ -15,7 +15,7 @@ where a column looked sorted. A column of many labels looks like an id, so ten s
 | One shuffle to random buckets, and a counting deal in each | Chosen |
 
 A map draws each row's bucket from the seed, its task and the frame's number, so no column is added and nothing depends on placement. A bucket's rows arrive in the input's order.
-Its reader deals them into 65,536 random piles, which takes one pass, and then encodes them. The record's choice `scatter seed` says that a run is scattered, so one of 0.7.0 keeps its plan.
+Its reader deals them into 65,536 random piles, [2¹⁸ rows at a time](bugs/scatter-of-narrow-rows.md), and then encodes them. The record's choice `scatter seed` says that a run is scattered, so one of 0.7.0 keeps its plan.
 
 ## Figures
 

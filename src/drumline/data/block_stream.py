@@ -12,6 +12,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.null_columns import NullColumns, Retyper
+from drumline.data.operators import scattering
 from drumline.data.operators.blocks import Compressor, Encoder, WriteEncoded
 from drumline.data.operators.context import Sink
 from drumline.data.planner import record
@@ -241,8 +242,14 @@ class BlockStream(Query):
 
     async def _scattered(self, flow: Flow, seed: int) -> Flow:
         # The key has the seed, so that no outputs of another seed are adopted.
-        key, is_coarse = f"scatter {seed}", not flow.has_unknown_size
-        planner = ShufflePlanner(self, key, is_coarse, calls_functions(self.pinned.plan), frees_inputs=True)
+        planner = ShufflePlanner(
+            self,
+            f"scatter {seed}",
+            is_coarse=not flow.has_unknown_size,
+            follows_function=calls_functions(self.pinned.plan),
+            frees_inputs=True,
+            most_rows=scattering.MOST_ROWS,
+        )
         return replace(await planner.scatter(flow, seed), labels=("mix",))
 
     def _only_converts(self, stage: Stage) -> bool:

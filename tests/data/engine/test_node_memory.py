@@ -29,6 +29,16 @@ def own_nodes_mb(pid=0):
     return sum(int(text.partition("Pss_Anon:")[2].split()[0]) for text in texts) >> 10
 
 
+def check_bound(cluster, run, slots=1):
+    node = cluster.pid("n0")
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run)
+        while wait([running], 0.01).not_done:
+            with contextlib.suppress(OSError, IndexError):  # A process has just ended.
+                assert own_nodes_mb(node) <= slots * BOUND_MB
+        return running.result()
+
+
 FIRST_FRAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first frame has 8 KiB")
 
 
@@ -45,14 +55,8 @@ def test_a_function_that_expands_its_rows_keeps_to_the_bound(times):
 @FIRST_FRAME
 def test_a_function_that_expands_its_rows_before_a_shuffle_keeps_to_the_bound(one_slot, tmp_path):
     run, _ = cases(tmp_path, 10_000_000)["expand"]
-    node = one_slot.pid("n0")
-    with ThreadPoolExecutor() as pool:
-        for _ in range(20):  # The samples of one query can miss its brief peak.
-            running = pool.submit(run)
-            while wait([running], 0.01).not_done:
-                with contextlib.suppress(OSError, IndexError):  # A process has just ended.
-                    assert own_nodes_mb(node) <= BOUND_MB
-            running.result()
+    for _ in range(20):  # The samples of one query can miss its brief peak.
+        check_bound(one_slot, run)
 
 
 def test_more_ranks_than_a_slot_and_its_store_can_hold_are_refused():

@@ -10,7 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.runtime.context import current_worker
-from tests.data.engine.test_node_memory import BOUND_MB, own_nodes_mb
+from tests.data.engine.test_node_memory import BOUND_MB, check_bound, own_nodes_mb
 from tests.support.waiting import wait_for
 
 STORE_MB = 640
@@ -76,3 +76,15 @@ def test_a_large_block_is_whole_after_an_expression_and_when_it_is_returned(full
     _, rows = full_store(slots=1), dl.range(count := 20_000_000, blocks=1).with_columns(pl.col("id") + 1)
     assert rows.map_batches(lambda frame: pl.select(frame.height)).collect().item() == count
     assert rows.map_batches(lambda frame: frame).materialize().count() == count
+
+
+def test_scattering_rows_of_one_byte_keeps_to_the_bound(make_cluster, monkeypatch):
+    def fit(gang):
+        return sum(len(batch["x"]) for epoch in gang.epochs(1) for batch in epoch.batches(100_000))
+
+    cluster = make_cluster(nodes=1, slots=2, memory="64MB")
+    monkeypatch.setenv("DRUMLINE_DIR", str(cluster.dir))
+    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+    with dl.connect():
+        rows = dl.range(count := 40_000_000, blocks=2).select(x=(pl.col("id") % 100).cast(pl.Int8))
+        assert check_bound(cluster, lambda: dl.train(fit, rows, workers=1), slots=2).values == [count]

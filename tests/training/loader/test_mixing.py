@@ -40,6 +40,10 @@ def sorted_labels():
     return dl.range(LABELS * EACH).with_columns(y=c("id") // EACH)
 
 
+def one_block():
+    return dl.range(LABELS * EACH, blocks=1).with_columns(y=c("id") // EACH)
+
+
 def exploded():
     return dl.range(LABELS).select(y=c("id").repeat_by(EACH)).explode("y")
 
@@ -52,7 +56,7 @@ def grown_by_a_function():
     return dl.range(LABELS // 1000, blocks=1).map_batches(grow)
 
 
-@pytest.mark.parametrize("rows", [sorted_labels, exploded, grown_by_a_function])
+@pytest.mark.parametrize("rows", [sorted_labels, one_block, exploded, grown_by_a_function])
 def test_every_step_is_a_fair_sample(rows):
     first, second = labels_by_step(rows(), epochs=2)
     check_mixed(first)
@@ -64,6 +68,22 @@ def test_a_scatter_in_two_passes_mixes_as_well(monkeypatch):
     monkeypatch.setattr(sizes, "bucket_count", lambda *_: 1)
     check_mixed(labels_by_step(sorted_labels())[0])
     assert any("split buckets" in stage.name for stage in dl.connect().progress.stages)
+
+
+def test_narrow_rows_that_are_mixed_in_parts_are_mixed_whatever_their_period():
+    rows = dl.range(1_000_000).select(y=(c("id") % 4).cast(pl.Int8))
+    [steps] = labels_by_step(rows)
+    assert len(set(np.bincount(steps.ravel()))) == 1
+    assert min(np.bincount(step, minlength=4).min() for step in steps) > 400
+
+
+@pytest.mark.parametrize("other", [c("id"), c("id").cast(pl.String)], ids=["numbers", "text"])
+def test_columns_keep_their_names(other):
+    def fit(gang):
+        return [list(batch) for epoch in gang.epochs(1) for batch in epoch.batches(100)]
+
+    rows = dl.range(100).select(**{"": c("id"), "*": other})  # pandas saves its index with no name.
+    assert dl.train(fit, rows, workers=1).values == [[["", "*"]]]
 
 
 def test_the_order_follows_from_the_seed_and_not_from_the_values():

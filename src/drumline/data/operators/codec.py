@@ -180,6 +180,11 @@ def size_of(frame: pl.DataFrame) -> int:
     return max(int(frame.estimated_size()) + 16 * texts * frame.height, frame.height)
 
 
+def gathered(columns: Iterable[pl.Series], rows: pl.Series) -> pl.DataFrame:
+    """`gather` could take a name for a pattern, and a frame that is made from a list renames an empty one."""
+    return pl.DataFrame({each.name: each.alias("").gather(rows) for each in columns})
+
+
 def slices(frame: pl.DataFrame, limit_bytes: int) -> Iterator[pl.DataFrame]:
     """Equal runs of rows, of about the limit at most."""
     count = -(-size_of(frame) // limit_bytes)

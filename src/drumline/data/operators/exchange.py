@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import _flat, codec
-from drumline.data.operators.batching import handed_over, rebatched, transform
+from drumline.data.operators.batching import flat_map, handed_over, rebatched, transform
 from drumline.data.operators.block_room import BlockRoom
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
@@ -60,10 +60,7 @@ def _scatter(
     if count > 1:
         order, columns = in_bucket_order(targets, heights), frame.get_columns()
         del frame
-        # Without its name, which `gather` could take for a pattern.
-        frame = pl.DataFrame(
-            [e.rechunk().alias("").gather(order).alias(e.name) for e in handed_over(columns)]
-        )
+        frame = codec.gathered((each.rechunk() for each in handed_over(columns)), order)
     batch, start, buckets = coder.batch(frame), 0, {}
     fewest_uncopied = UNCOPIED_BYTES * frame.height * frame.width // codec.size_of(frame)
     for bucket, rows in zip((used := np.flatnonzero(heights)).tolist(), heights[used].tolist(), strict=True):
@@ -91,13 +88,17 @@ class WriteBuckets:
     route: Route
     combine: Step | None = None  # Over all frames of the task.
     keep: Keep = Keep.INTERMEDIATE
+    most_rows: int | None = None  # In one object.
 
     def __call__(self, context: Context, frames: Frames) -> None:
         frames = frames if self.combine is None else self.combine(context, frames)
-        for frame in rebatched(frames, sizes.FRAME_BYTES):
+        for frame in flat_map(self._cut, rebatched(frames, sizes.FRAME_BYTES)):
             held = [frame]
             del frame
             context.emit_buckets(*_scatter(context, held.pop(), self.route, self.count), self.keep)
+
+    def _cut(self, frame: pl.DataFrame) -> Frames:
+        return handed_over(list(frame.iter_slices(self.most_rows)) if self.most_rows else [frame])
 
 
 @dataclass(frozen=True)

@@ -92,6 +92,7 @@ class ShufflePlanner:
     follows_function: bool
     combine: Step | None = None  # For the maps of both passes.
     frees_inputs: bool = False  # Its first pass stays stored, so the blocks that it was made from may go.
+    most_rows: int | None = None  # That a map of either pass routes at once.
 
     async def by_key(self, flow: Flow, route: exchange.ByHash, reader_of: Any) -> Flow:
         """Shuffles the rows, and gives partitions that each have all rows of their keys."""
@@ -144,6 +145,9 @@ class ShufflePlanner:
         """Shuffles a summary of a few of the buckets of `rows` into the same ones, and keeps the rows."""
         return await self._first_pass(role, flow, route, len(rows.bucket_sizes), is_last_read=False)
 
+    def _sink(self, count: int, route: Route, keep: Keep = Keep.INTERMEDIATE) -> exchange.WriteBuckets:
+        return exchange.WriteBuckets(count, route, self.combine, keep, self.most_rows)
+
     def _choose(self, name: str, value: int) -> int:
         return self.query.choose(f"{self.key}.{name}", value)
 
@@ -181,7 +185,7 @@ class ShufflePlanner:
         is_last_read: bool = True,
         in_runs: bool = False,
     ) -> Shuffle:
-        key, sink = f"{self.key}.{role}", exchange.WriteBuckets(count, route, self.combine)
+        key, sink = f"{self.key}.{role}", self._sink(count, route)
         stage = await self.query.add_stage(key, flow, sink, "shuffle")
         if self.frees_inputs:
             self.query.free_spent_inputs(stage)
@@ -200,7 +204,7 @@ class ShufflePlanner:
         """The maps are lazy: a node merges each run of them while the scan goes on, and deletes it."""
         key = f"{self.key}.{role}"
         maps = await self.query.add_stage(
-            key, flow, exchange.WriteBuckets(count, route, None, Keep.PASSING), "shuffle"
+            key, flow, exchange.WriteBuckets(count, route, None, Keep.PASSING, self.most_rows), "shuffle"
         )
         maps.is_lazy = True
         tasks = range(len(maps.needs))
@@ -257,7 +261,7 @@ class ShufflePlanner:
         reader = first.kind(first.stage.group, first.schema, None).read
         flow = Flow((Branch(reader, inputs, whole=(first.stage,)),), ("split buckets",), first.size)
         keep = Keep.PASSING if is_lazy else Keep.INTERMEDIATE
-        sink = exchange.WriteBuckets(len(tasks) * factor, route, self.combine, keep)
+        sink = self._sink(len(tasks) * factor, route, keep)
         stage = await self.query.add_stage(f"{self.key}.{role}.split", flow, sink, "shuffle", pack=False)
         stage.is_lazy = is_lazy
         return stage, tasks
