@@ -5,6 +5,7 @@ import textwrap
 
 import pytest
 
+from drumline.runtime.variables.script import UndeclaredError, refuse_undeclared
 from tests.runtime.test_as_the_program import run
 
 ONCE = """
@@ -342,3 +343,35 @@ def test_a_stored_call_follows_the_rule_in_another_process(shared_cluster):
     """
     sent, undeclared = run(shared_cluster, load)
     assert (sent, undeclared.count("m.OPTIONS has changed")) == ("2 2", 2)
+
+
+def test_only_the_globals_that_the_compiler_added_are_passed_over(shared_cluster):
+    pytest.importorskip("torch")
+    module = "import torch\nrate_20240101_c1 = 1\ndef double(x): return torch.relu(x) * 2"
+    program = f"""{ATTEMPT}
+    import m, torch
+    compiled = lambda: int(torch.compile(m.double, backend="eager")(torch.ones(1)))
+    def fit(gang):
+        return [compiled() for _ in gang.epochs(1)]
+    print(compiled(), on_a_worker(compiled), on_a_worker(lambda: len(vars(m)) > 0))
+    print(attempt(lambda: dl.train(fit, workers=1).values))
+    m.rate_20240101_c1 = 2
+    print(on_a_worker(lambda: m.rate_20240101_c1))
+    """
+    assert run(shared_cluster, program, m=module) == ["2 2 True", "[[2]]", "2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python raises NameError for a withheld global")
+def test_a_module_that_catches_name_error_does_not_hide_the_refusal(shared_cluster):
+    module = (
+        "def load():\n global RATE\n RATE = 2\ndef rate():\n try: return RATE\n except NameError: return 1"
+    )
+    program = f"{ATTEMPT}\n    import m\n    m.load()\n    print(on_a_worker(m.rate))"
+    assert run(shared_cluster, program, m=module) != ["1"]
+
+
+def test_one_line_declares_all_the_globals_that_a_function_assigns():
+    space = {"__name__": "__main__", "token": None, "expires": 0}
+    exec("def renew():\n global token, expires\n token, expires = 1, 2", space)
+    with pytest.raises(UndeclaredError, match=re.escape('`__per_process__ = ["token", "expires"]`')):
+        refuse_undeclared(space["renew"])

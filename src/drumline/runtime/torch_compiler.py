@@ -3,8 +3,8 @@
 It looks them up in the module that their `__name__` names, but on a worker they belong to no module.
 """
 
+import functools
 import inspect
-import re
 import sys
 from types import FunctionType, ModuleType
 from typing import Any
@@ -12,15 +12,32 @@ from typing import Any
 from drumline.runtime.on_import import on_import
 
 _read: dict[int, dict[str, Any]] = {}  # Such globals that compiled code rests on, by id.
-_INSTALLED = re.compile(
-    r"__(builtins_dict|compiled_fn|resume_at|import|gen_rand_values|warnings_warn_wrapper|subclass)_"
-    r"|\w*_\d{6,}_c\d"  # Named by an object's id and the compilation's number.
-)
+_installed: set[tuple[str, str]] = set()  # The globals that it has added, each after its module's name.
 
 
-def is_compilers(name: str) -> bool:
-    """Whether `torch.compile` puts a global of that name into the module of a function that it compiles."""
-    return bool(_INSTALLED.match(name))
+def is_compilers(module: str, name: str) -> bool:
+    """Whether `torch.compile` has put that global into the module, for a function that it compiled."""
+    return (module, name) in _installed
+
+
+def note_compilers_globals() -> None:
+    on_import("torch._dynamo.convert_frame", _note_globals)
+
+
+def _note_globals(module: Any) -> None:
+    """Compiling runs none of the function's code, so whatever it adds to the globals is the compiler's."""
+    if not (compile_frame := getattr(module, "_compile", None)):
+        return
+
+    @functools.wraps(compile_frame)
+    def noting(code: object, space: dict[str, Any], *arguments: Any, **options: Any) -> Any:
+        before = set(space)
+        try:
+            return compile_frame(code, space, *arguments, **options)
+        finally:
+            _installed.update((space.get("__name__", ""), name) for name in set(space) - before)
+
+    module._compile = noting
 
 
 def show_globals_to_compiler() -> None:

@@ -18,9 +18,9 @@ def is_sent(namespace: Mapping[str, Any], name: str) -> bool:
     return name in names or "*" in names
 
 
-def line_for(namespace: Mapping[str, Any], which: str, name: str) -> str:
+def line_for(namespace: Mapping[str, Any], which: str, *names: str) -> str:
     """A second assignment of the list would drop its other names."""
-    return f"`{which} = {[*namespace.get(which, ()), name]}`".replace("'", '"')
+    return f"`{which} = {[*namespace.get(which, ()), *names]}`".replace("'", '"')
 
 
 def home_of(namespace: Mapping[str, Any]) -> str:
@@ -28,9 +28,10 @@ def home_of(namespace: Mapping[str, Any]) -> str:
     return "your script" if module == "__main__" else f"the module {module}"
 
 
-def advice(namespace: Mapping[str, Any], name: str) -> str:
+def advice(namespace: Mapping[str, Any], *names: str) -> str:
     return (
-        f"Put one of these lines in {home_of(namespace)}. With {line_for(namespace, SENT, name)}, workers "
-        f"get the caller's value, as a setting needs. With {line_for(namespace, PER_PROCESS, name)}, each "
-        'process keeps its own, as a connection, a loaded model or a flag that says "set up" needs'
+        f"Put one of these lines in {home_of(namespace)}. With {line_for(namespace, SENT, *names)}, "
+        f"workers get the caller's value, as a setting needs. With "
+        f"{line_for(namespace, PER_PROCESS, *names)}, each process keeps its own, as a connection, a loaded "
+        'model or a flag that says "set up" needs'
     )

@@ -29,12 +29,16 @@ def refuse_undeclared(function: FunctionType) -> None:
     """A function that travels by value has no import to compare with, so its assignments count."""
     namespace = function.__globals__
     assigned, cells = _assigned_by(function.__code__)
-    for name in assigned:
-        if name in namespace and not (name in namespace.get(PER_PROCESS, ()) or is_sent(namespace, name)):
-            raise UndeclaredError(
-                f"{function.__qualname__} assigns the global {name}, which is not declared. "
-                + advice(namespace, name)
-            )
+    declared = namespace.get(PER_PROCESS, ())
+    if names := [
+        each
+        for each in dict.fromkeys(assigned)
+        if each in namespace and not (each in declared or is_sent(namespace, each))
+    ]:
+        raise UndeclaredError(
+            f"{function.__qualname__} assigns the global {' and '.join(names)}, which is not declared. "
+            + advice(namespace, *names)
+        )
     for name in cells:
         if not is_sent(namespace, name):
             raise UndeclaredError(
