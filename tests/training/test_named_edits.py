@@ -179,6 +179,7 @@ def test_what_set_up_reads_is_an_edit_even_if_set_up_prints_its_step(tmp_path, s
     def fit(gang):
         print("from step", gang.step)
         if source == "variable":  # As a program that was started with another value.
+            gang.per_process("os.environ.THE_RATE")
             os.environ["THE_RATE"] = os.readlink(tmp_path / "link")
         rate, total = float(os.getenv("THE_RATE") or (tmp_path / "rate").read_text()), 0
         for epoch in gang.epochs(3):

@@ -28,6 +28,7 @@ def test_what_the_loop_changed_before_the_checkpoint_shows_below_the_loop(connec
     def train(name, crash_at):
         def fit(gang):
             library, bar = installed_library(), tqdm(file=io.StringIO())
+            gang.per_process("os.environ.OWN")
             os.environ.update(GONE="at first", OWN=str(gang.generation))
             gang.best = 0
             for epoch in gang.epochs(2):

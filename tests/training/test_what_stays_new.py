@@ -1,5 +1,6 @@
 """A value of set-up is its first one, or is declared, or stops the run by name."""
 
+import contextlib
 import os
 import sys
 import threading
@@ -13,7 +14,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.training.member.set_up import declared, process
+from drumline.training.member.set_up import declared, libraries, process
 from drumline.training.member.set_up.record import compare, record_of
 from tests.training.programs import crash_once_saved
 from tests.training.test_first_set_up import holding_drawn_rows, restarted, train
@@ -140,7 +141,7 @@ def test_an_edit_is_refused_whatever_it_looks_like(what):
 
 
 def test_a_renewed_credential_may_be_declared_at_the_resume():
-    assert resumed("renewed", *EDITS["a header"], declared=["made"]) == "Bearer pw-2"
+    assert resumed("renewed", *EDITS["a header"], declared=["made", "os.environ.HF_TOKEN"]) == "Bearer pw-2"
 
 
 def test_a_resume_keeps_its_first_reading_of_the_clock():
@@ -261,3 +262,65 @@ def test_frames_are_compared_by_their_values(form):
         return record_of({"rows": getattr(pl.concat(parts, rechunk=False), form)()})
 
     assert not compare(made(2), made(5))[0] and compare(made(2), made(2, "another"))[0]
+
+
+def test_an_environment_variable_that_set_up_assigns_is_one_of_its_values():
+    def fit(gang):
+        gang.per_process("os.environ.OWN")
+        os.environ["OWN"] = os.environ["FIRST"] = str(gang.generation)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "environment", 4)
+        return os.environ["FIRST"], os.environ["OWN"]
+
+    assert train(fit, "environment", 1).values == [("0", "1")]
+
+
+def test_and_another_value_of_it_is_an_edit():
+    def make(given):
+        os.environ.setdefault("MODE", given)
+
+    with pytest.raises(dl.ResumeError, match=r"os\.environ\.MODE has another value"):
+        resumed("edited environment", make, "a", "b")
+
+
+def test_a_pipes_descriptor_does_not_come_back():
+    def fit(gang):
+        end = [os.pipe() for _ in range(1 + 50 * gang.generation)][-1][1]
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "pipe", 4)
+                os.fstat(end)
+
+    with pytest.raises(dl.ResumeError, match=r"fit\.end is an open file's descriptor"):
+        train(fit, "pipe", 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gang.folder's contents are saved")
+def test_a_file_that_set_up_writes_has_its_first_contents(tmp_path):
+    def fit(gang):
+        (tmp_path / "f").write_text(str(gang.generation))
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "written", 4)
+                seen = (tmp_path / "f").read_text()
+        return seen
+
+    with contextlib.suppress(dl.ResumeError):
+        assert train(fit, "written", 1).values == ["0"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first start has no value to compare")
+def test_a_setting_of_a_library_that_the_first_set_up_had_not_imported_is_compared():
+    assert libraries.changes({}, {"torch.dtype": "torch.float64"})
+
+
+def test_a_misspelt_declaration_is_refused():
+    def fit(gang):
+        gang.per_process("tokn")
+        token = "a"
+        for _ in gang.epochs(1):
+            print(token)
+
+    with pytest.raises(dl.GangFailedError, match="per_process names tokn"):
+        train(fit, workers=1)

@@ -1,7 +1,9 @@
 """Takes what `gang.per_process` names out of the comparison of two records of set-up."""
 
-from collections.abc import Collection, Hashable, Iterator, Mapping
-from types import CellType, ModuleType
+import sys
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from importlib.util import find_spec
+from types import CellType, FrameType, ModuleType
 from typing import Any
 
 from drumline.training.member.carried.kinds import Globals
@@ -28,6 +30,18 @@ def exempt(record: Record, names: Collection[str], unread: Mapping[str, Any] = {
         for step, index in node.edges.items():
             if (identity, step) in slots or id(record.objects[index]) in objects:
                 record.nodes[index] = Node(record.nodes[index].cls, "exempt", "", {}, 0, None)
+
+
+def unknown(record: Record, names: Collection[str], frames: Iterable[FrameType]) -> list[str]:
+    """The names that begin with nothing that the code has. The rest of a name may be only some ranks'."""
+    words = {word for root in record.nodes[0].edges for word in str(root).split(".")}
+    for frame in frames:
+        code = frame.f_code
+        words.update(frame.f_globals, code.co_varnames, code.co_cellvars, code.co_freevars, [code.co_name])
+    words.update(*(each.namespace for each in record.objects if type(each) is Globals), sys.modules)
+    return sorted(
+        name for name in names if (word := name.partition(".")[0]) not in words and not find_spec(word)
+    )
 
 
 def _named(record: Record, name: str) -> Iterator[Place]:

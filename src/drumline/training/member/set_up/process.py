@@ -20,7 +20,7 @@ _UNSHIFTED = sys.stdlib_module_names | {"drumline"}
 class Process(NamedTuple):
     clocks: tuple[float, float]  # The time of day and the steady clock, at one moment.
     pid: int
-    files: list[int]  # The descriptors of those that it has open.
+    files: list[int]  # The descriptors that set-up has opened, also of sockets and pipes.
     addresses: list[int]  # Those among set-up's integers.
 
     @classmethod
@@ -31,13 +31,18 @@ class Process(NamedTuple):
         return cls(clocks, pid, files, addresses)
 
 
-def this_process(made: Iterable[object], clock_offset_s: float) -> Process:
-    files = []
+def descriptors() -> dict[int, str]:
+    """With what each leads to."""
+    found = {}
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
-            path = os.readlink(f"/proc/self/fd/{name}")
-            if int(name) > 2 and os.path.isfile(path) and not path.startswith("/dev/"):
-                files.append(int(name))
+            found[int(name)] = os.readlink(f"/proc/self/fd/{name}")
+    return found
+
+
+def this_process(made: Iterable[object], clock_offset_s: float, earlier: Mapping[int, str]) -> Process:
+    """`earlier` has the descriptors from before set-up."""
+    files = [fd for fd, target in descriptors().items() if earlier.get(fd) != target]
     addresses = [each for each in made if type(each) is int and is_address(each)]
     return Process((time.time(), time.monotonic() + clock_offset_s), os.getpid(), files, addresses)
 

@@ -40,6 +40,7 @@ _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each 
 _WRAPPED = "connect", "stat", "lstat", "access", "readlink", *STEADY_CLOCKS
 _WRAPPERS = [f"builtins:function {name}" for name in _WRAPPED]
 IMMUTABLE = ("value", "link", "fixed")
+_OF_LIBRARIES = ("_torchdynamo_wrapper_id",)  # `torch.compile` gives each wrapper its own `id`.
 
 
 class Node(NamedTuple):
@@ -291,9 +292,9 @@ def _classify(_: Path, obj: Any) -> Kind:
 
 
 def listed_per_process(obj: Any) -> Collection[str]:
-    """The names that a module or a class declares to be each process's own."""
+    """The names that a module or a class declares to be each process's own, or that a library's are."""
     if not issubclass(type(obj), Globals | ModuleType | type):
-        return ()
+        return _OF_LIBRARIES
     names: Collection[str] = (obj.namespace if type(obj) is Globals else vars(obj)).get(PER_PROCESS, ())
     return names
 
