@@ -22,7 +22,7 @@ It missed markers, hidden folders and any database but SQLite, and it refused on
 - **Names are put back before set-up,** by every rank, with a barrier before the loop. Nothing is deleted. A folder that holds others' files stays, and a saved file that lost steps renamed gets its name back.
 - **`gang.folder` is `/proc/self/fd/1000`.** Variables keep paths, so the path must be equal in every process. A real path that is equal would be shared by twins on one host, and by a paused member and its successor. The price is that a command needs `resolve()`.
 - **Trackers and imports are known by their frames.** MLflow's folders and databases can be anywhere, so no list of paths would do. An audit hook lets that one call pass.
-- **A removed file is not put back.** A link beside it would fail `rmdir`, and an empty file in its place could pass for a model.
+- **A removed file is not put back.** A link beside it would fail `rmdir`, and an empty file in its place could pass for a model. The supervisor answers `stat` and `access` for it instead, and only a start that lacks a file has those calls in its filter.
 
 ## What was tried
 
@@ -45,4 +45,4 @@ Files in `gang.folder` or `unchecked` are never asked about.
 
 ## What is still missed
 
-Native code's tests of a removed file, a child's files under Yama, and the lost steps of a cluster that is gone. The README lists them.
+The README lists it. [A later check](thirty-programs.md) closed native tests of a removed file, and a child's files under Yama.

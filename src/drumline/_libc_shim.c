@@ -8,6 +8,7 @@ A signal can fail any call while it waits for a seccomp supervisor, so such a ca
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <pthread.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -25,7 +26,21 @@ __attribute__((constructor)) static void find_own_path(void) {
     if (dladdr(&own_path, &found)) own_path = found.dli_fname;
 }
 
+/* The supervisor reads paths from this process's memory. Yama allows that only if the process has named it,
+   which outlasts an `exec` but not a fork. The filter answers this option with the supervisor's id. */
+#define WHO_SUPERVISES 0x80000000L
+
+static void admit_supervisor(void) {
+    int before = errno;
+    long pid;
+    while ((pid = syscall(SYS_prctl, WHO_SUPERVISES, 0L, 0L, 0L, 0L)) < 0 && errno == EINTR) continue;
+    if (pid > 0) prctl(PR_SET_PTRACER, pid, 0L, 0L, 0L);
+    errno = before;
+}
+
 static function next(const char *name) {
+    static int has_begun; /* This runs before the first call of any function here. */
+    if (!has_begun++) admit_supervisor(), pthread_atfork(NULL, NULL, admit_supervisor);
     /* Before glibc 2.36, `dlsym` gives the oldest version of these. */
     const char *version = !strncmp(name, "posix_spawn", 11) ? "GLIBC_2.15"
                           : !strncmp(name, "glob", 4)       ? "GLIBC_2.27"
@@ -77,6 +92,9 @@ CHANGES(rename) CHANGES(renameat) CHANGES(renameat2) CHANGES(unlink) CHANGES(unl
 CHANGES(mkdir) CHANGES(mkdirat) CHANGES(rmdir) CHANGES(link) CHANGES(linkat)
 CHANGES(symlink) CHANGES(symlinkat)
 AND_64(CHANGES, truncate) AND_64(CHANGES, ftruncate)
+AND_64(CHANGES, stat) AND_64(CHANGES, lstat) AND_64(CHANGES, fstat) AND_64(CHANGES, fstatat) CHANGES(statx)
+AND_64(CHANGES, __xstat) AND_64(CHANGES, __lxstat) AND_64(CHANGES, __fxstat) AND_64(CHANGES, __fxstatat)
+CHANGES(access) CHANGES(faccessat) CHANGES(eaccess) CHANGES(euidaccess) MAKES(fdopendir)
 CHANGES(shm_open) CHANGES(shm_unlink) CHANGES(sem_unlink)
 HANDLES(signal) HANDLES(__sysv_signal) HANDLES(sigset) CHANGES(siginterrupt)
 CHANGES(sigaction) CHANGES(setsid) CHANGES(setpgid) CHANGES(setpgrp)
@@ -148,7 +166,7 @@ static int is_missing_from(const char *preloads) {
         strcpy(stpcpy(stpcpy(stpcpy(entry, VARIABLE), others), *others ? ":" : ""), own_path);           \
         entries[kept++] = entry, entries[kept] = NULL, environment = (long)entries;                      \
     }
-#define RUNS(name, environment) WRAP(name, KEEPING_LIBRARY(environment) CALL)
+#define RUNS(name, environment) WRAP(name, KEEPING_LIBRARY(environment) admit_supervisor(); CALL)
 #define RUNS_SHELL(name)                                                                                 \
     WRAP(name, f = (long)environ; KEEPING_LIBRARY(f)                                                     \
          if (kept) setenv("LD_PRELOAD", entry + strlen(VARIABLE), 1); CALL)

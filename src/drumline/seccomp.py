@@ -40,6 +40,14 @@ _NUMBERS = {
     "linkat": (265, 37),
     "symlink": (88, None),
     "symlinkat": (266, 36),
+    "stat": (4, None),
+    "lstat": (6, None),
+    "newfstatat": (262, 79),
+    "statx": (332, 291),
+    "access": (21, None),
+    "faccessat": (269, 48),
+    "faccessat2": (439, 439),
+    "prctl": (157, 167),
     "io_uring_setup": (425, 425),
     "connect": (42, 203),
     "sendto": (44, 206),
@@ -71,6 +79,7 @@ _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER 
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
+_WHO_SUPERVISES = 0x80000000  # No option of `prctl` has this bit. The shim says why it asks.
 _AT_FDCWD, _PATH_MAX, _SA_RESTART = -100, 4096, 0x10000000
 _ROUTINE_SIGNALS = signal.SIGCHLD, signal.SIGPROF, signal.SIGVTALRM, signal.SIGWINCH
 _GO_NOTE = b"\4\0\0\0Go\0\0"
@@ -94,10 +103,11 @@ class Question(NamedTuple):
     pid: int
     call: str
     arguments: list[int]  # Those that have not been taken yet.
+    address: int = 0  # Of the code that makes it.
 
     def take_name(self) -> tuple[str, str]:
         """The next path among the arguments, as it was given, after the folder that it may start from."""
-        has_folder = self.call != "creat" and self.call.endswith(("at", "at2"))
+        has_folder = self.call not in ("creat", "stat", "lstat") and self.call.endswith(("at", "at2", "atx"))
         folder = ctypes.c_int(self.arguments.pop(0)).value if has_folder else _AT_FDCWD
         name = os.fsdecode(self.read(self.arguments.pop(0), _PATH_MAX).partition(b"\0")[0])
         return f"/proc/{self.pid}/{'cwd' if folder == _AT_FDCWD else f'fd/{folder}'}", name
@@ -110,6 +120,15 @@ class Question(NamedTuple):
         with open(f"/proc/{self.pid}/mem", "rb", buffering=0) as memory:
             return os.pread(memory.fileno(), size, address)
 
+    def write(self, address: int, data: bytes) -> None:
+        with open(f"/proc/{self.pid}/mem", "r+b", buffering=0) as memory:
+            os.pwrite(memory.fileno(), data, address)
+
+    @property
+    def is_the_loaders(self) -> bool:
+        """The dynamic loader opens only libraries, and does so before the shim can run."""
+        return bool(re.search(rb"/ld-[^/]*$", _mapping_at(self.pid, self.address)))
+
 
 def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None], link: int = -1) -> int:
     """Filter this process and its children for good, and return the descriptor that the supervisor needs.
@@ -121,6 +140,7 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None], link: 
     numbers = _machine()[2]
     ask, allow = (_RETURN, 0, 0, _ASK), (_RETURN, 0, 0, _ALLOW)
     code = _asking_about_childrens_handlers() + _take_over_escapes(supervisor)
+    calls = {"prctl": (0, _WHO_SUPERVISES), **calls}
     for call in calls.keys() & numbers.keys():
         verdict = [ask]
         if condition := calls[call]:
@@ -141,6 +161,11 @@ def _machine() -> tuple[int, int, dict[str, int]]:
     if (name := os.uname().machine) not in _MACHINES:
         raise OSError(f"the system calls of {name} are not known")
     return _MACHINES[name]
+
+
+def call(name: str, *arguments: object) -> None:
+    if _libc.syscall(_machine()[2][name], *arguments) < 0:
+        raise OSError(ctypes.get_errno(), name)
 
 
 def _load(rules: _Rules) -> int:
@@ -266,9 +291,13 @@ def _if_outside(span: tuple[int, int], rules: _Rules) -> _Rules:
 @functools.lru_cache(256)
 def _bypasses_libc(pid: int, address: int) -> bool:
     """As static programs and Go's do, out of reach of `libc_shim`. Imports run `ldconfig`."""
-    with open(f"/proc/{pid}/maps", "rb") as maps:
-        line = next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
+    line = _mapping_at(pid, address)
     return bool(line) and not re.search(rb"/(libc[.-]|ld-|ldconfig)[^/]*$", line)
+
+
+def _mapping_at(pid: int, address: int) -> bytes:
+    with open(f"/proc/{pid}/maps", "rb") as maps:
+        return next((each for each in maps if address < int(re.split(b"[- ]", each)[1], 16)), b"")
 
 
 def _make_handler_restart(pid: int, action: int) -> None:
@@ -356,7 +385,10 @@ def receive(listener: int) -> Question:
         answer(listener, id, error)
         raise InterruptedError
     call = next(name for name, each in _MACHINES[os.uname().machine][2].items() if each == number)
-    return Question(id, pid, call, arguments)
+    if call == "prctl" and arguments[0] & _WHO_SUPERVISES:
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, os.getpid(), 0, 0))
+        raise InterruptedError
+    return Question(id, pid, call, arguments, address)
 
 
 def answer(listener: int, id: int, errno: int = 0) -> None:

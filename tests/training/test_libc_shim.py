@@ -154,3 +154,42 @@ def test_a_static_child_that_sets_a_handler_runs_under_yama(monkeypatch):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as child:
         seccomp._protect_or_end(child.pid, 1)
     assert child.returncode == 0
+
+
+AS_YAMA = """
+import os, select, socket, subprocess
+from drumline import seccomp
+
+ours, theirs = socket.socketpair()
+if not (supervisor := os.fork()):
+    listener, admitted, seen = socket.recv_fds(theirs, 1, 1)[1][0], {os.getppid()}, set()
+    while listener in select.select([listener, theirs], [], [])[0]:
+        try:
+            question = seccomp.receive(listener)
+        except OSError:
+            continue
+        if question.call == "openat" and not question.is_the_loaders:
+            seen.add((question.pid, question.pid in admitted))
+        elif question.arguments[:2] == [seccomp._PR_SET_PTRACER, os.getpid()]:
+            admitted.add(question.pid)
+        seccomp.answer(listener, question.id)
+    print(sum(is_in for _, is_in in seen), sum(not is_in for _, is_in in seen), flush=True)
+    os._exit(0)
+calls = dict.fromkeys(["openat", "prctl"])
+socket.send_fds(ours, [b"."], [seccomp.install(supervisor, calls, ours.fileno())])
+subprocess.run(["cat", "/dev/null"], env={})
+os.system("ls / >/dev/null")
+os.waitpid(os.posix_spawnp("cat", ["cat", "/dev/null"], os.environ), 0)
+if not (child := os.fork()):
+    os._exit(open("/dev/null").fileno())
+os.waitpid(child, 0)
+ours.send(b".")
+os.waitpid(supervisor, 0)
+"""
+
+
+def test_each_child_names_the_supervisor_as_yama_demands_before_its_first_open():
+    environment = libc_shim.added_to(dict(os.environ))
+    output = subprocess.check_output([sys.executable, "-c", AS_YAMA], env=environment, timeout=60)
+    admitted, unseen = map(int, output.split())
+    assert admitted >= 4 and not unseen

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import logging
 import os
 import shutil
@@ -228,27 +229,77 @@ def test_a_saved_file_that_lost_steps_renamed_gets_its_name_back(tmp_path):
     assert {each.name: each.read_text() for each in tmp_path.iterdir()} == {"second": "saved"}
 
 
-@pytest.mark.parametrize("tests", [False, True])
-def test_a_file_that_lost_steps_removed_may_be_removed_again_but_not_tested_for(tmp_path, tests):
+TESTS = {
+    "none": lambda path: True,
+    "by Python": Path.is_file,
+    "of access": lambda path: os.access(path, os.R_OK),
+    "by a shell": lambda path: not subprocess.call(f"test -s {path}", shell=True),
+    "by statx": lambda path: subprocess.check_output(["stat", "-c%s", path]) == b"3\n",
+}
+
+
+@pytest.mark.parametrize("test", TESTS)
+def test_a_file_that_lost_steps_removed_counts_as_there_until_it_is_removed_again(tmp_path, test):
     def act(gang, top):
-        (top / str(gang.step)).touch()
-        if gang.step and (not tests or (top / str(gang.step - 1)).exists()):
-            os.remove(top / str(gang.step - 1))
+        (top / str(gang.step)).write_text("abc")
+        if gang.step and TESTS[test](last := top / str(gang.step - 1)):
+            os.remove(last)
+            return last.exists()
 
-    with pytest.raises(dl.GangFailedError, match=r"tests for \S*/3,") if tests else contextlib.nullcontext():
-        each_step(tmp_path, act)
-        assert [each.name for each in tmp_path.glob("[0-9]*")] == ["11"]
+    assert each_step(tmp_path, act) == [False] * 11
+    assert [each.name for each in tmp_path.glob("[0-9]*")] == ["11"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python's tests of a path are seen")
-def test_nor_may_a_child_test_for_it(tmp_path):
+def test_or_until_another_rank_removes_it(tmp_path):
     def act(gang, top):
-        if gang.step == 5:
-            return subprocess.call(f"test -e {top}/f && rm {top}/f", shell=True)
+        if gang.step == 5 and gang.rank:
+            os.remove(top / "f")
+        gang.barrier()
+        return gang.all_gather((top / "f").exists())[0]
 
     (tmp_path / "f").touch()
+    assert each_step(tmp_path, act, workers=2) == [True] * 5 + [False] * 7
+
+
+def test_a_folder_that_lost_steps_removed_is_made_again(tmp_path):
+    def act(gang, top):
+        if gang.step == 5:
+            os.rmdir(top / "f")
+        return (top / "f").is_dir()
+
+    (tmp_path / "f").mkdir()
+    assert each_step(tmp_path, act) == [True] * 5 + [False] * 7
+
+
+def test_a_listing_by_a_descriptor_counts_but_a_sync_of_the_folder_does_not(tmp_path):
+    def sync(path):
+        os.fsync(fd := os.open(path.parent, os.O_DIRECTORY))
+        os.close(fd)
+
+    each_step(tmp_path, in_turn(Path.touch, sync), crashes=False)
+    with pytest.raises(dl.GangFailedError, match="lists and changes"):
+        each_step(tmp_path, in_turn(os.remove, lambda path: list(os.fwalk(path.parent))), crashes=False)
+
+
+def test_the_code_below_the_loop_may_remove_what_the_loop_read(tmp_path):
+    (staged := tmp_path / "staged").mkdir()
+    (staged / "f").write_text("a")
+    read = lambda *_: (staged / os.listdir(staged)[0]).read_text()  # noqa: E731
+    assert each_step(tmp_path, read, lambda *_: shutil.rmtree(staged)) == ["a"] * 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a test of a path is no read")
+def test_the_size_of_a_log_is_what_it_first_was(tmp_path):
+    act = lambda gang, top: append(top / "log", gang.generation) or (top / "log").stat().st_size  # noqa: E731
     with contextlib.suppress(dl.GangFailedError):
-        assert each_step(tmp_path, act) == [0]
+        assert each_step(tmp_path, act) == [*range(2, 26, 2)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like memory that processes share")
+def test_a_file_directly_in_dev_shm_is_watched(tmp_path):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file, contextlib.suppress(dl.GangFailedError):
+        path = Path(file.name)
+        assert each_step(tmp_path, lambda *_: path.write_text(path.read_text() + ".")) == [*range(1, 13)]
 
 
 @pytest.mark.parametrize("saves", [{2}, {2, 5}, {2, 5, 9}])
@@ -377,9 +428,10 @@ def test_a_marker_is_set_aside_in_a_run_from_the_backup(tmp_path, monkeypatch):
     assert each_step(tmp_path, once_for(Path.touch), resume=True) == [5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Yama keeps the supervisor out of its memory")
-def test_a_child_whose_paths_cannot_be_read_does_not_go_unseen():
-    judge = Mock(
-        Judge, _is_on=True, _refusing=contextlib.nullcontext, _uses_of=Mock(side_effect=PermissionError)
+def test_a_child_whose_paths_cannot_be_read_is_refused(monkeypatch):
+    judge, child = Judge.__new__(Judge), seccomp.Question(0, os.getpid(), "openat", [0, 0, 0])
+    vars(judge).update(_is_on=True, _refusal="", _mailbox=Mock())
+    monkeypatch.setattr(
+        seccomp.Question, "read", Mock(side_effect=PermissionError(13, "", f"/proc/{child.pid}/mem"))
     )
-    assert Judge.answer(judge, seccomp.Question(0, 0, "openat", []))
+    assert judge.answer(child) == errno.EACCES and "ptrace_scope" in judge.refusal()

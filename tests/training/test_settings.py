@@ -68,7 +68,7 @@ def test_pytorchs_settings_come_back():
         return torch.get_default_dtype(), torch.backends.mkldnn.enabled, *modes
 
     settings, at_first = Settings(), now()
-    assert settings.changes() == {}
+    assert settings.changes().keys() == {("settings", "are whole")}
     try:
         torch.set_default_dtype(torch.float64), torch.set_grad_enabled(False)
         torch.use_deterministic_algorithms(True)

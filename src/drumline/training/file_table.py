@@ -4,6 +4,7 @@ The driver has the table, and each member's supervisor asks it before a call is 
 """
 
 from collections.abc import Callable, Iterable
+from pathlib import PurePosixPath
 from posixpath import dirname
 from typing import Literal, NamedTuple
 
@@ -23,6 +24,7 @@ class Use(NamedTuple):
     name: str
     size: int | None = None  # As a change found it, or None if there was no such file.
     source: str = ""  # An earlier step's file that is renamed to this one.
+    is_folder: bool = False
 
 
 class Note(NamedTuple):
@@ -55,14 +57,21 @@ class FileTable:
         self._listed: set[str] = set()
         self._noted: set[tuple[str, int]] = set()  # Names and ranks, in this generation.
         self._writers: dict[str, set[int]] = {}
+        self._rejoined: set[int] = set()  # The ranks that have named their saved files, in this generation.
+        self._saved: set[str] = set()  # Those files, and the folders above them.
+        self._touched: set[str] = set()  # By this generation.
 
     def begin_generation(self, generation: int) -> None:
         self._generation, self._noted = generation, set()
+        self._rejoined, self._saved, self._touched = set(), set(), set()
         self._changes = dict.fromkeys(self._changes, _Change())
+        self._read -= self._changes.keys()  # The code below the loop has removed those.
 
     def rejoin(self, rank: int, saved: dict[str, int | None], start: Place) -> list[Note]:
         """Take the digests of a rank's saved files. Returns lost steps' first note on each file."""
+        self._rejoined.add(rank)
         for name, digest in saved.items():
+            self._saved.update(map(str, (name, *PurePosixPath(name).parents)))
             self._changes[name] = _Change(digest=digest)
             self._changed_folders.add(dirname(name))
             self._writers.setdefault(name, set()).add(rank)
@@ -88,6 +97,14 @@ class FileTable:
         """The files, and their folders."""
         return set(self._changes), set(self._changed_folders)
 
+    def is_saved(self, name: str) -> tuple[bool, int]:
+        """Whether saved steps wrote it or a file in it, and how many ranks have told of theirs."""
+        return name in self._saved, len(self._rejoined)
+
+    def is_untouched(self, name: str) -> bool:
+        """By this generation."""
+        return name not in self._touched
+
     def is_only_writer(self, rank: int, name: str) -> bool:
         return self._writers.get(name, {rank}) == {rank}
 
@@ -96,9 +113,10 @@ class FileTable:
             return Verdict("its generation is over")
         if use.kind in ("read", "list"):
             return self._judge_look(turn, use)
-        if use.name in self._read:
+        is_clean_up = turn.is_below and use.kind == "remove"  # A step that runs again is refused the file.
+        if use.name in self._read and not is_clean_up:
             return Verdict(refusal_of("read", use.name))
-        if dirname(use.name) in self._listed:
+        if dirname(use.name) in self._listed and not is_clean_up:
             return Verdict(refusal_of("list", dirname(use.name)))
         self._change(turn, use)
         return Verdict()
@@ -128,11 +146,13 @@ class FileTable:
             self.notes.append(Note(turn.place, turn.rank, use))
         if use.kind == "remove" and before and is_fresh and before.is_new:  # A temporary file.
             del self._changes[name]
+            self._touched.discard(name)
             self._changed_folders.discard(name)
             self._noted.discard((name, turn.rank))
             self._writers.pop(name, None)
             return
         self._noted.add((name, turn.rank))
+        self._touched.add(name)
         self._writers.setdefault(name, set()).add(turn.rank)
         self._changed_folders.add(dirname(name))
         if not is_fresh:
@@ -149,7 +169,7 @@ def refusal_of(kind: Kind, name: str) -> str:
     return (
         f"the training loop both {did} {name or '.'}, so after a restart it could see what lost steps left. "
         "Keep it in gang.folder, which is saved with each checkpoint. If its contents do not matter to the "
-        f"result, pass unchecked=[{name or '.'!r}] to train"
+        f"result, pass unchecked=[{name or '.'!r}] to train, or a folder above it"
     )
 
 

@@ -12,13 +12,14 @@ import numpy as np
 from drumline.errors import GangFailedError
 from drumline.runtime.context import current_worker
 from drumline.training.member.files.judge import FOLDER_NAME
-from drumline.training.member.files.open_files import Buffers
+from drumline.training.member.files.open_files import Buffers, OpenFile
 
 # Variables keep paths in it, so its path must be the same in every process, even in two on one host.
 _DESCRIPTOR = 1000
 _PATH = Path(f"/proc/self/fd/{_DESCRIPTOR}")
-# By name, each folder before its contents: the mode, the time of change, and a file's bytes or a link's text.
-Contents = dict[str, tuple[int, int, Any]]
+# By name, each folder before its contents: the mode, the time of change, a file's bytes or a link's text, and
+# then the position of each of its writers.
+Contents = dict[str, tuple[Any, ...]]
 
 
 class GangFolder:
@@ -43,7 +44,7 @@ class GangFolder:
     def capture(self) -> Contents:
         if not self._real:
             return {}
-        self._buffers.flush(self._holds)
+        written = self._buffers.flush(self._holds)
         contents: Contents = {}
         for path in sorted(_PATH.rglob("*")):
             found = path.lstat()
@@ -54,11 +55,17 @@ class GangFolder:
                 data = os.readlink(path)
             elif not stat.S_ISDIR(found.st_mode):  # A pipe or a socket holds nothing.
                 continue
-            contents[str(path.relative_to(_PATH))] = found.st_mode, found.st_mtime_ns, data
+            name = str(path.relative_to(_PATH))
+            positions = [os.lseek(fd, 0, os.SEEK_CUR) for fd in self._writers_of(name, written)]
+            contents[name] = found.st_mode, found.st_mtime_ns, data, *positions
         return contents
 
+    def obstacle(self) -> str | None:
+        """Call after `capture`."""
+        return self._buffers.obstacle()
+
     def restore(self, contents: Contents) -> None:
-        """A file keeps its inode, since set-up may have opened it. Its writer goes on at its end."""
+        """A file keeps its inode, since set-up may have opened it, and its writers get their positions."""
         if not (contents or self._real):
             return
         top, written = self.path, self._buffers.flush(self._holds)
@@ -70,27 +77,32 @@ class GangFolder:
                 shutil.rmtree(path)
             elif kind in (stat.S_IFREG, stat.S_IFDIR):
                 path.chmod(0o700)
-        for name, (mode, _, data) in contents.items():
+        for name, (mode, _, data, *_) in contents.items():
             if stat.S_ISDIR(mode):
                 (top / name).mkdir(exist_ok=True)
             elif stat.S_ISLNK(mode):
                 (top / name).symlink_to(data)
             else:
                 (top / name).write_bytes(data)
-        for name, (mode, changed_ns, _) in reversed(contents.items()):
+        for name, (mode, changed_ns, *_) in reversed(contents.items()):
             if not stat.S_ISLNK(mode):
                 (top / name).chmod(stat.S_IMODE(mode))
             os.utime(top / name, ns=(changed_ns, changed_ns), follow_symlinks=False)
-        for each in written:
-            os.lseek(each.fd, 0, os.SEEK_END)
+        positions = {each.fd: os.fstat(each.fd).st_size for each in written}
+        for name, (_, _, _, *first) in contents.items():
+            positions |= zip(self._writers_of(name, written), first, strict=False)
+        self._buffers.move(positions)
 
     def remove(self) -> None:
         if self._real:
             shutil.rmtree(self._real, ignore_errors=True)
+
+    def _writers_of(self, name: str, written: list[OpenFile]) -> list[int]:
+        return sorted(each.fd for each in written if each.path.endswith(f"/{self.name}/{name}"))
 
     def _holds(self, path: str) -> bool:
         return f"/{self.name}/" in path
 
 
 def files_in(contents: Contents) -> dict[str, bytes]:
-    return {name: bytes(data) for name, (mode, _, data) in contents.items() if stat.S_ISREG(mode)}
+    return {name: bytes(data) for name, (mode, _, data, *_) in contents.items() if stat.S_ISREG(mode)}

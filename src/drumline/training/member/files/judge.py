@@ -11,14 +11,17 @@ import socket
 import stat
 import struct
 import sys
+import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from drumline import seccomp
 from drumline.training import file_table
 from drumline.training.file_table import Kind, Place, Turn, Use, Verdict, refusal_of
+from drumline.training.member.files import path_tests
 from drumline.training.member.files.mailbox import Mailbox, Terms
 from drumline.training.member.files.repeated_lines import RepeatedLines
+from drumline.training.member.files.saved_files import SavedFiles
 
 CALLS = (
     *("open", "openat", "openat2", "creat", "truncate", "mkdir", "mkdirat", "rmdir", "unlink", "unlinkat"),
@@ -28,6 +31,11 @@ FOLDER_NAME = "drumline-gang-folder-"  # Each process's `gang.folder` begins so.
 Saved = tuple[int | None, int | None]  # A file's size, or None for a folder, and its digest if it is whole.
 _CWD = "/proc/self/cwd/"
 _NO_NAME = os.O_TMPFILE & ~os.O_DIRECTORY
+_UNREADABLE = (
+    "the training loop runs {}, whose files cannot be watched, since its memory may not be read. Set "
+    "kernel.yama.ptrace_scope to 0, or give the node CAP_SYS_PTRACE. To train without the watch, pass "
+    "deterministic=False"
+)
 
 
 class _RefusedError(Exception):
@@ -47,17 +55,36 @@ class Judge:
         self._changed: tuple[set[str], set[str]] | None = None  # Once the driver has heard of enough reads.
         self._own: dict[str, Place | None] = {}  # What this process has changed, and where it was replaced.
         self._touched: set[str] = set()  # Since the last snapshot.
+        self._missing: dict[str, int] = {}
+        self._lines = RepeatedLines({}, self._is_alone)
+        self._saved_files: SavedFiles | None = None  # Until the checkpoint's step has been restored.
+
+    def guard(self, terms: Terms, checkpoint: str) -> None:
+        self._take(terms)
+        self._saved_files = SavedFiles(checkpoint)
+
+    def put_back(self, saved: dict[str, Saved]) -> list[str]:
+        """Ends the guard. Returns the paths of those files that it has put back."""
+        files, self._saved_files, paths = self._saved_files, None, []
+        for name, (size, digest) in saved.items() if files else ():
+            path = self._terms.path_of(name)
+            if files and files.has_copy(path):
+                files.put_back(path, size if digest is None and self._is_alone(path) else None)
+                paths.append(path)
+                self._lines.forget(path)
+                if digest is None and name in self._own:
+                    self._own[name] = None
+        return paths
 
     def begin(
-        self, terms: Terms, missing: set[str], logs: dict[str, int], open_files: dict[str, int]
+        self, terms: Terms, missing: dict[str, int], logs: dict[str, int], open_files: dict[str, int]
     ) -> None:
-        """`missing` has the files that should be there, and `logs` the sizes that those should have."""
-        self._terms, self._missing, self._is_on = terms, missing, True
-        self.leave_out(terms.outside)
+        """`missing` has the files that should be there, and `logs` the logs, with their saved sizes."""
+        self._take(terms)
+        self._missing, self._is_on = missing, True
         self._lines = RepeatedLines(
             {terms.path_of(name): size for name, size in logs.items()}, self._is_alone
         )
-        sys.path += terms.imports
         with self._refusing():
             for path, flags in open_files.items():
                 self._judge(self._opening(path, flags & (os.O_ACCMODE | os.O_APPEND)))
@@ -84,23 +111,69 @@ class Judge:
     def refusal(self) -> str:
         return self._refusal
 
-    def is_missing(self, name: str) -> bool:
-        return name in self._missing
-
     def answer(self, question: seccomp.Question) -> int:
         if question.call == "io_uring_setup":  # Its opens would not be seen, so its user makes plain calls.
             return errno.ENOSYS
-        if not self._is_on or question.call not in CALLS:
-            return 0
         with self._refusing():
             try:
+                if question.call in path_tests.CALLS:
+                    return self._answer_test(question) if self._missing else 0
+                if question.call not in CALLS or not (self._is_on or self._saved_files):
+                    return 0
                 uses = list(self._uses_of(question))
+            except PermissionError as error:
+                if self._is_on and error.filename == f"/proc/{question.pid}/mem":
+                    _refuse_unreadable(question)
+                return 0
             except (OSError, ValueError, OverflowError):  # The call will fail, or its caller has ended.
+                return 0
+            if self._saved_files and self._spares(self._saved_files, question.call, uses):
+                return seccomp.SUCCEED
+            if not self._is_on:
                 return 0
             self._judge(uses)
             is_removed_again = uses and uses[0].kind == "remove" and uses[0].size is None
             return seccomp.SUCCEED if is_removed_again else 0
         return errno.EACCES
+
+    def _take(self, terms: Terms) -> None:
+        self._terms = terms
+        self.leave_out(terms.outside)
+        sys.path += [each for each in terms.imports if each not in sys.path]
+
+    def _answer_test(self, question: seccomp.Question) -> int:
+        """A file that was there at the checkpoint counts as there, until a step removes or writes it."""
+        start, given = question.take_name()
+        name = self._terms.name_of(path := _resolved(_joined(question.pid, start, given)))
+        if name not in self._missing or os.path.lexists(path) or not self._ask("is_untouched", name):
+            return 0
+        return path_tests.answer(question, self._missing[name])
+
+    def _spares(self, files: SavedFiles, call: str, uses: list[Use]) -> bool:
+        """Copies saved files that the call would overwrite. True if it should succeed without being made."""
+        for use in uses:
+            path = self._terms.path_of(use.name)
+            if call.startswith("mkdir"):
+                return path in files.spared
+            is_harmful = use.kind in ("replace", "remove") or (use.kind == "change" and "open" not in call)
+            if is_harmful and use.size is not None and self._is_saved(use.name):
+                if call.startswith(("unlink", "rmdir")) and not os.path.islink(path):
+                    files.spared.add(path)
+                    return True
+                try:
+                    files.copy(path)
+                except OSError as error:
+                    raise _RefusedError(
+                        f"code that runs again would overwrite {use.name}, which saved steps wrote, and no "
+                        f"copy can be made ({error}). Do that in the program, or pass "
+                        f"unchecked=[{use.name!r}] to train. The checkpoint is kept"
+                    ) from None
+        return False
+
+    def _is_saved(self, name: str) -> bool:
+        while (answer := self._ask("is_saved", name)) and answer[1] < self._terms.ranks:
+            time.sleep(0.02)  # Another rank is still loading the checkpoint, and the file may be its own.
+        return bool(answer and answer[0])
 
     def _take_order(self) -> bool:
         try:
@@ -144,7 +217,8 @@ class Judge:
             yield from self._moving(source, target, stays=call.startswith("link"))
         elif not self._is_outside(path := _entry(path)):
             use = self._use("remove" if call.startswith(("unlink", "rmdir")) else "replace", path)
-            if (use.size is None) == (use.kind == "replace") or use.name in self._missing:
+            is_spared = self._saved_files and path in self._saved_files.spared
+            if (use.size is None) == (use.kind == "replace") or use.name in self._missing or is_spared:
                 yield use
 
     def _opening(self, given: str, flags: int) -> Iterator[Use]:
@@ -192,7 +266,7 @@ class Judge:
                 yield self._use("change", target + rest)._replace(source=name + rest)
 
     def _use(self, kind: Kind, path: str) -> Use:
-        return Use(kind, self._terms.name_of(path), _size_of(path))
+        return Use(kind, self._terms.name_of(path), _size_of(path), is_folder=_is_folder(path))
 
     def _is_outside(self, path: str) -> bool:
         if FOLDER_NAME in path and f"/{self._terms.gang_folder}/" not in f"{path}/":
@@ -250,7 +324,7 @@ class Judge:
             self._changed[0].add(name)
             self._changed[1].add(os.path.dirname(name))
         self._touched.add(name)
-        self._missing.discard(name)
+        self._missing.pop(name, None)
         self._mailbox.count_change()
 
     def _verdict_on(self, use: Use) -> Verdict:
@@ -275,6 +349,24 @@ class Judge:
             )
         except (Error, OSError):
             sys.exit(1)
+
+
+def _refuse_unreadable(question: seccomp.Question) -> None:
+    """Returns if the call cannot be the loop's own."""
+    program = "a program"
+    try:
+        if question.is_the_loaders:
+            return
+        program = os.readlink(f"/proc/{question.pid}/exe")
+    except (FileNotFoundError, ProcessLookupError):
+        return
+    except PermissionError:
+        pass
+    raise _RefusedError(_UNREADABLE.format(program))
+
+
+def _is_folder(path: str) -> bool:
+    return os.path.isdir(path) and not os.path.islink(path)
 
 
 def digest_of(path: str) -> int | None:

@@ -1,16 +1,10 @@
 """Before a restart's set-up: makes the names in the loop's folders what they were at the checkpoint."""
 
 import contextlib
-import functools
 import itertools
 import os
 import re
-import sys
-from collections.abc import Callable, Iterable
-from types import FrameType
-from typing import Any
-
-from drumline.runtime.ownership import is_users
+from collections.abc import Iterable
 
 _SET_ASIDE = re.compile(r"\..*\.lost(-\d+)?")
 
@@ -37,39 +31,3 @@ def _free_name_for(path: str) -> str:
     stem = os.fsdecode(os.fsencode(name)[:240])
     names = (f"{folder}/.{stem}.lost{f'-{number}' * (number > 1)}" for number in itertools.count(1))
     return next(itertools.filterfalse(os.path.lexists, names))
-
-
-def watch_failed_tests(tell: Callable[[str], None]) -> None:
-    """From now on, `tell` hears of each path that the user's code tests for in vain."""
-
-    def wrap(name: str) -> None:
-        test = getattr(os, name)
-
-        @functools.wraps(test)
-        def watched(path: Any, *arguments: Any, **options: Any) -> Any:
-            found = False
-            try:
-                return (found := test(path, *arguments, **options))
-            finally:
-                if found is False and not isinstance(path, int) and _is_users_own(sys._getframe().f_back):
-                    tell(os.fsdecode(path))
-
-        watched.__module__ = "os"  # So that it is pickled by its name.
-        for able in (
-            os.supports_fd,
-            os.supports_dir_fd,
-            os.supports_follow_symlinks,
-            os.supports_effective_ids,
-        ):
-            able.update([watched] * (test in able))
-        setattr(os, name, watched)
-
-    for name in "stat", "lstat", "access":
-        wrap(name)
-
-
-def _is_users_own(frame: FrameType | None) -> bool:
-    """Libraries test for a file before they write it."""
-    while frame and str(frame.f_globals.get("__name__")).startswith(("genericpath", "pathlib", "glob")):
-        frame = frame.f_back
-    return bool(frame and is_users(frame.f_globals.get("__name__")))

@@ -20,6 +20,7 @@ class Terms(NamedTuple):
     run: str
     generation: int
     rank: int
+    ranks: int
     most_looks: int  # That the driver hears of.
     top: str  # Names start from it. A submitted program's folder is another on each node.
     gang_folder: str  # Its last name.

@@ -45,6 +45,12 @@ def pattern_for(unchecked: Iterable[str]) -> str:
     return "|".join([_SYSTEM, named, compiled, rf"{node}(/(?!scratch/[^/]+/program\.)|$)"])
 
 
+def is_a_listing(frame: FrameType | None) -> bool:
+    """For one by a descriptor. In `shutil` it is `rmtree`'s, which leaves nothing whatever it finds."""
+    package = str(frame and frame.f_globals.get("__name__")).partition(".")[0]
+    return package not in ("shutil", "drumline") and not is_for_a_tool(frame, False)
+
+
 def is_for_a_tool(frame: FrameType | None, is_change: bool) -> bool:
     """Whether a call is a tracker's, an import's, or a part of Drumline's own write."""
     while frame and not is_users(module := frame.f_globals.get("__name__") or "drumline"):

@@ -21,7 +21,7 @@ from drumline.training import file_table
 from drumline.training.checkpoints.format import Position
 from drumline.training.member.carried import mappings
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.files import judge, lost_files, unwatched_files
+from drumline.training.member.files import judge, lost_files, path_tests, unwatched_files
 from drumline.training.member.files.judge import Saved
 from drumline.training.member.files.mailbox import HEAD_BYTES, Mailbox, Terms
 from drumline.training.member.files.open_files import Buffers, open_files
@@ -30,7 +30,8 @@ from drumline.training.messages import Launch
 from drumline.unwatched import unwatched
 
 MOST_LOOKS, FEWEST_LOOKS_OF_A_RANK = 4096, 16  # So that the driver's work does not grow with the data.
-_LOOKS = frozenset({"open", "os.listdir", "os.scandir"})
+_LISTINGS = "os.listdir", "os.scandir"
+_LOOKS = frozenset({"open", *_LISTINGS})
 # By audit event, which of its arguments is the first path of the system call.
 _EVENTS = dict.fromkeys(
     [*_LOOKS, "os.mkdir", "os.remove", "os.rmdir", "os.rename", "os.link", "os.truncate"], 0
@@ -47,15 +48,23 @@ class FileWatch:
         self._unsynced: set[str] = set()
         self._mailbox: Mailbox | None = None
         self._is_on = False  # From the loop's beginning.
-        self._missing: set[str] = set()  # Files that were there at the checkpoint, and are not.
+        self._missing: dict[str, int] = {}  # Files that the checkpoint had and that are gone, with sizes.
         self._log_sizes: dict[str, int] = {}  # As at the checkpoint.
         self._buffers, self._lock = Buffers(), threading.Lock()
         self.follows_a_start = False  # If so, no rank may begin its loop before all have come as far.
 
     def start(
-        self, launch: Launch, link: DriverLink, gang_folder: str, others: list[supervisor.Post]
+        self,
+        launch: Launch,
+        link: DriverLink,
+        gang_folder: str,
+        others: list[supervisor.Post],
+        state: Mapping[str, Any],
     ) -> None:
-        """Call before any of the user's code runs, since set-up's children need the filter too."""
+        """Call before any of the user's code runs, since set-up's children need the filter too.
+
+        `state` is the checkpoint's.
+        """
         sender, worker = launch.sender, current_worker()
         self._link, self._unchecked = link, [os.path.abspath(each) for each in launch.spec.unchecked]
         top = os.path.join(os.getcwd(), "")
@@ -65,14 +74,18 @@ class FileWatch:
             sender.run,
             sender.generation,
             sender.rank,
+            len(launch.peers),
             max(MOST_LOOKS // len(launch.peers), FEWEST_LOOKS_OF_A_RANK),
             top if goes_with_the_job(top) else "",
             gang_folder,
         )
         self._leave_out([])  # That may try a write, which a replica's guard would see.
+        if sender.generation or launch.resumption:
+            self._rejoin(launch, state)
+        calls = *judge.CALLS, *(path_tests.CALLS if self._missing else ())
         os.ftruncate(memory := linux.memfd_create("drumline-files"), HEAD_BYTES)
         self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        post = supervisor.Post(judge.__name__, [theirs.detach(), os.dup(memory)], dict.fromkeys(judge.CALLS))
+        post = supervisor.Post(judge.__name__, [theirs.detach(), os.dup(memory)], dict.fromkeys(calls))
         try:
             supervisor.start([*others, post])
         except OSError as error:
@@ -83,9 +96,11 @@ class FileWatch:
             ) from None
         self._mailbox = Mailbox(memory)
         sys.addaudithook(self._on_event)
+        if launch.resumption and self.follows_a_start:
+            self._ask("guard", self._with_imports(), launch.resumption.saved.artifact.root)
 
-    def rejoin(self, launch: Launch, state: Mapping[str, Any]) -> None:
-        """Undo what lost steps did to the names of files. `state` is the checkpoint's."""
+    def _rejoin(self, launch: Launch, state: Mapping[str, Any]) -> None:
+        """Undo what lost steps did to the names of files."""
         terms = self._terms
         for name, saved in (state.get("changed") or _of_format_6(state)).items():
             if not self._outside.match(
@@ -109,16 +124,29 @@ class FileWatch:
         lost_files.set_aside(
             (terms.path_of(use.name), use.source and terms.path_of(use.source)) for use in created
         )
-        for name, (size, _) in self._saved.items():
-            if size is None:
-                with contextlib.suppress(OSError):
-                    os.makedirs(terms.path_of(name), exist_ok=True)
+        removed = [each.use for each in lost.values() if each.use.kind == "remove"]
+        folders = [name for name, (size, _) in self._saved.items() if size is None]
+        for name in *folders, *(use.name for use in removed if use.is_folder):
+            with contextlib.suppress(OSError):
+                os.makedirs(terms.path_of(name), exist_ok=True)
         found = {name: each.use.size for name, each in lost.items() if each.rank == terms.rank}
         found |= {name: size for name, (size, digest) in self._saved.items() if digest is None}
         self._log_sizes = {name: size for name, size in found.items() if size is not None}
-        self._missing = {name for name, each in lost.items() if each.use.kind == "remove"}
-        self._missing |= self._saved.keys() | self._log_sizes.keys()
+        self._missing = {use.name: use.size or 0 for use in removed} | self._log_sizes
+        self._missing |= {name: size or 0 for name, (size, _) in self._saved.items()}
+        self._forget_those_there()
         self.follows_a_start = True
+
+    def after_restore(self) -> None:
+        """Call once no rank has code left that runs again. Its files become what saved steps left."""
+        if self.follows_a_start:
+            held = self._buffers.flush(self._is_watched) if self._saved else []
+            paths = self._ask("put_back", self._saved)
+            self._buffers.move({each.fd: os.fstat(each.fd).st_size for each in held if each.path in paths})
+
+    def obstacle(self) -> str | None:
+        """Call after `saved`."""
+        return self._buffers.obstacle() if self.changes else None
 
     def enter(self, step: int, epoch: int, is_below: bool) -> None:
         """Call before the user's code runs, from the loop's beginning on."""
@@ -139,7 +167,7 @@ class FileWatch:
     def saved(self) -> dict[str, Saved]:
         self.check()
         if self.changes:
-            held = self._buffers.flush(lambda path: not self._outside.match(path))
+            held = self._buffers.flush(self._is_watched)
             for name, now in self._ask("save", {self._terms.name_of(each.path) for each in held}).items():
                 if now:
                     self._saved[name] = now
@@ -162,16 +190,23 @@ class FileWatch:
     def _begin(self) -> None:
         self._is_on = True
         self._leave_out([each.path for each in mappings.writable_files()])  # `MappedFiles` watches those.
-        terms = self._terms = self._terms._replace(imports=tuple(map(os.path.realpath, sys.path)))
-        self._missing = {name for name in self._missing if not os.path.lexists(terms.path_of(name))}
-        if self._missing:
-            lost_files.watch_failed_tests(self._on_failed_test)
+        self._forget_those_there()
         flags: dict[str, int] = {}
         for each in open_files():
             is_both = flags.get(each.path, each.flags) & os.O_ACCMODE != each.flags & os.O_ACCMODE
             flags[each.path] = os.O_RDWR if is_both else each.flags
-        self._ask("begin", terms, self._missing, self._log_sizes, flags)
+        self._ask("begin", self._with_imports(), self._missing, self._log_sizes, flags)
         self.check()
+
+    def _with_imports(self) -> Terms:
+        return self._terms._replace(imports=tuple(map(os.path.realpath, sys.path)))
+
+    def _forget_those_there(self) -> None:
+        for name in [name for name in self._missing if os.path.lexists(self._terms.path_of(name))]:
+            del self._missing[name]
+
+    def _is_watched(self, path: str) -> bool:
+        return not self._outside.match(path)
 
     def _leave_out(self, paths: list[str]) -> None:
         self._unchecked += paths
@@ -179,9 +214,15 @@ class FileWatch:
         self._terms = self._terms._replace(outside=self._outside.pattern)
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in _EVENTS or isinstance(given := arguments[_EVENTS[event]], int):
+        if event not in _EVENTS:
             return
-        path, caller = os.fsdecode("." if given is None else given), sys._getframe().f_back
+        given, caller = arguments[_EVENTS[event]], sys._getframe().f_back
+        if isinstance(given, int):
+            if event in _LISTINGS and self._is_on and unwatched_files.is_a_listing(caller):
+                with contextlib.suppress(OSError):  # The supervisor sees only a listing by name.
+                    os.scandir(os.readlink(f"/proc/self/fd/{given}")).close()
+            return
+        path = os.fsdecode("." if given is None else given)
         if event == "sqlite3.connect":  # Native code opens it and its journals.
             path = unquote(urlsplit(path).path) if path.startswith("file:") else path
             if os.path.abspath(path) not in self._unchecked and unwatched_files.is_for_a_tool(caller, True):
@@ -193,20 +234,10 @@ class FileWatch:
                 self.set_up_reads.on_open(path, arguments[2], caller)
         elif not path.startswith(PYTHONS_FOLDERS) and len(name := os.fsencode(path)) < HEAD_BYTES:
             is_change = event not in _LOOKS or (event == "open" and bool(arguments[2] & os.O_ACCMODE))
-            if unwatched_files.is_for_a_tool(caller, is_change):
+            is_no_listing = event == "open" and arguments[2] & os.O_DIRECTORY  # As for a sync.
+            if is_no_listing or unwatched_files.is_for_a_tool(caller, is_change):
                 with contextlib.suppress(OSError):  # A forked child has closed it.
                     self._orders.send(b"%d %b" % (threading.get_native_id(), name))
-
-    def _on_failed_test(self, path: str) -> None:
-        name = self._terms.name_of(os.path.realpath(path))
-        if name in self._missing and self._ask("is_missing", name):
-            self._link.halt_for(
-                GangFailedError(
-                    f"the training loop tests for {name}, which was there at the checkpoint, but lost steps "
-                    "have removed it or this machine lacks it. Keep it in gang.folder, or remove it without "
-                    "a test. To go on, put a file there and resume. The checkpoint is kept"
-                )
-            )
 
     def _ask(self, method: str, *arguments: object) -> Any:
         assert self._mailbox
