@@ -242,6 +242,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A check written from the documents alone](independent-check.md)
 - [An independent check of copies, priorities, drains and backups](independent-check-of-copies.md)
 - [A check with ordinary programs](ordinary-programs.md)
+- [Thirty ordinary programs, against the rules for variables, files and set-up](thirty-programs.md)
 - [0.6.0, checked against its promises](promises-of-0.6.md)
 - [The nightly job under resets](nightly-under-resets.md)
 - [A recorded history of 0.7.0](recorded-history-of-0.7.md)
