@@ -10,7 +10,7 @@ import numpy as np
 from lightgbm.basic import _InnerPredictor
 
 from drumline.boosting import lightgbm_rows
-from drumline.boosting.columns import ShareName, note_made, read_columns, refuse_own
+from drumline.boosting.columns import ShareName, note_made, read_columns, refuse_own, require_same_features
 from drumline.boosting.lightgbm_metrics import Evaluation
 from drumline.boosting.lightgbm_network import connect, disconnect
 from drumline.boosting.lightgbm_settings import boosting_of, by_main_name, is_on, objective_of, settle
@@ -99,6 +99,7 @@ def train(
     shared = {name: value for name, value in settled.items() if name not in OWN_TO_A_RANK}
     shared |= {"valid_sets": list(names), "having an init_score": train_set.init_score is None}
     require_same(gang, shared, SAME_VALUE)
+    require_same_features([train_set, *valid_sets])
     if not row_by_row:
         refuse_own(gang, [train_set, *valid_sets], objective is not None, "drumline.lightgbm.dataset")
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
@@ -191,6 +192,9 @@ class _LightGBMTrainer:
 
     def training_sums(self) -> dict[str, np.ndarray]:
         return lightgbm_rows.sums_of(self._train_set)
+
+    def other_sums(self) -> dict[str, np.ndarray]:
+        return lightgbm_rows.other_sums_of(self._train_set, self._gang.rank)
 
     def binned(self) -> None:
         """A Dataset still has its numbers."""

@@ -14,7 +14,14 @@ from xgboost.tracker import RabitTracker
 from xxhash import xxh3_64_digest
 
 from drumline.boosting import xgboost_settings
-from drumline.boosting.columns import ShareName, made_sums, note_made, read_columns, refuse_own
+from drumline.boosting.columns import (
+    ShareName,
+    made_sums,
+    note_made,
+    read_columns,
+    refuse_own,
+    require_same_features,
+)
 from drumline.boosting.own_codes import check_features
 from drumline.boosting.own_metrics import OwnMetrics, Share, joined
 from drumline.boosting.ranks import (
@@ -92,6 +99,7 @@ def matrix(
     columns = read_columns(gang, share, features, label, weight)
     if ref is not None:
         max_bin, feature_types = max_bin or vars(ref).get("max_bin"), feature_types or ref.feature_types
+    was_connected = _connect.cache_info().currsize > 0
     connect(gang)
     made = xgb.QuantileDMatrix(
         columns.features,
@@ -102,6 +110,8 @@ def matrix(
         feature_types=feature_types,
         enable_categorical=feature_types is not None,
     )
+    if gang.size > 1 and not was_connected:
+        _disconnect(gang)
     note_made(gang, made, columns, _digest_of_fields)
     return made
 
@@ -141,6 +151,7 @@ def train(
         refuse_stopping_dart(early_stopping_rounds)
     shared = {name: value for name, value in params.items() if name not in OWN_TO_A_RANK}
     require_same(gang, shared | {"evals": [name for _, name in evals], "maximize": maximize}, SAME_VALUE)
+    require_same_features(matrices)
     if not row_by_row:
         refuse_own(gang, matrices, obj is not None, "drumline.xgboost.matrix")
     connect(gang)
@@ -333,9 +344,9 @@ class _XGBoostTrainer:
 
     def training_sums(self) -> dict[str, np.ndarray]:
         matrix, features = self._dtrain, np.zeros(self._dtrain.num_col(), np.uint32)
-        if (made := made_sums(matrix)) is not None:
-            features = made
-        elif isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
+        if made := made_sums(matrix):
+            return made
+        if isinstance(matrix, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):
             starts, cuts = matrix.get_quantile_cut()  # Only each feature's last is the same for any workers.
             features += column_sums(cuts[starts[1:] - 1][None]) * (self._gang.rank == 0)
         else:
@@ -343,6 +354,13 @@ class _XGBoostTrainer:
                 features += column_sums(_rows_at(matrix, indices)) if len(indices) else 0
         labels, weights = column_sums(matrix.get_label().ravel()), column_sums(matrix.get_weight())
         return {"features": features, "labels": labels, "weights": weights}
+
+    def other_sums(self) -> dict[str, np.ndarray]:
+        matrix = self._dtrain
+        kinds = () if self._gang.rank else matrix.feature_types or ()  # All ranks have the same.
+        categorical = np.flatnonzero([each == "c" for each in kinds])
+        sums = {name: column_sums(matrix.get_float_info(name)) for name in FIELDS[2:]}
+        return sums | {"group": column_sums(matrix.get_group()), "feature_types": categorical}
 
     def binned(self) -> Bins | None:
         if not isinstance(matrix := self._dtrain, xgb.QuantileDMatrix | xgb.ExtMemQuantileDMatrix):

@@ -106,6 +106,60 @@ def test_a_resume_knows_such_a_matrix_with_any_workers(library):
     assert run(2, workers=1, changed=["workers"]) == 2
 
 
+@both
+def test_a_null_label_or_weight_and_features_in_another_order_are_refused(library):
+    def fit(gang):
+        make = maker(library)
+        for label, weight in ("gaps", None), ("id", "gaps"):
+            with pytest.raises(dl.PlanError, match="'gaps' has a null or NaN"):
+                make(gang, "x", label, weight=weight)
+        training = make(gang, ["gaps", "w"], "id")
+        ref = {"ref": training} if library == "xgboost" else {}
+        with pytest.raises(dl.PlanError, match="same columns in the same order"):
+            boost(gang, library, training, make(gang, ["w", "gaps"], "id", **ref))
+        return True
+
+    gaps = pl.when(pl.col("odd")).then(1.0)
+    assert dl.train(fit, rows().with_columns(gaps=gaps), workers=2).values == [True, True]
+
+
+@both
+def test_a_resume_names_an_edit_of_anything_else_in_the_matrix(library):
+    is_xgboost = library == "xgboost"
+    kinds = {"feature_types": ["c", "q"]} if is_xgboost else {"categorical_feature": [0]}
+    start = "base_margin" if is_xgboost else "init_score"
+
+    def run(rounds, label="odd", options=None, changed=(), **fields):
+        def fit(gang):
+            made = maker(library)(gang, "x", label, **options or {})
+            for name, value in fields.items():
+                getattr(made, f"set_{name}")(value)
+            boost(gang, library, made, rounds=rounds)
+
+        name, changed = f"{library}-{'-'.join(fields)}", list(changed)
+        return dl.train(fit, rows(), workers=1, shuffle=False, name=name, resume=rounds > 1, changed=changed)
+
+    run(1)
+    with pytest.raises(dl.ResumeError, match="labels"):
+        run(2, "even")  # Its sum is the same.
+    with pytest.raises(dl.ResumeError, match=next(iter(kinds))):
+        run(2, options=kinds)
+    assert run(2, options=kinds, changed=kinds).steps == 2
+    for field, first, second in ("group", [300] * 2, [200] * 3), (start, np.zeros(600), np.ones(600)):
+        run(1, **{field: first})
+        with pytest.raises(dl.ResumeError, match=f"{field}|saved rounds again"):
+            run(2, **{field: second})
+
+
+def test_a_ranks_own_model_has_only_its_rows_after_matrix_has_returned():
+    def fit(gang):
+        dl.xgboost.matrix(gang, "x", "id")
+        own = xgb.DMatrix(np.ones((5, 1)), np.full(5, 10.0 * gang.rank))
+        return xgb.train({}, own, 1).predict(own)[0]
+
+    assert dl.train(fit, rows(), workers=2).values == [0, 10]
+
+
 def test_a_matrix_to_evaluate_on_takes_its_references_bins_and_types():
     def fit(gang):
         training = dl.xgboost.matrix(gang, "x", "id", max_bin=8, feature_types=["c", "q"])

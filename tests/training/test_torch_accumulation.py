@@ -139,6 +139,11 @@ def test_a_batch_without_rows_is_skipped_or_its_nan_is_refused():
             run(partial(every_other, way=way), 5)
 
 
+def test_weighted_is_refused_if_the_loop_has_never_read_a_weight():
+    with pytest.raises(ValueError, match=r"has not read.*weight=1"):
+        run(partial(every_other, way="weighted", scale=lambda _: 1), 8)
+
+
 def test_ddps_hook_refuses_an_accumulation():
     with pytest.raises(Exception, match=r"several batches.*leave out weigh_by_rows"):
         run(partial(every_other, way="ddp by rows", scale=lambda _: 1), 8)
@@ -233,6 +238,78 @@ def with_lightning(gang, way, began_in=None):
 def test_lightning_accumulates_past_an_empty_batch(way):
     pytest.importorskip("drumline.lightning")
     assert run(partial(with_lightning, way=way), 13).values[0] == pytest.approx(1, 1e-5)
+
+
+def with_two_optimisers(gang, name):
+    """The second one's pass in an epoch's last batch is averaged by itself, and is NaN on rank 1."""
+    import lightning
+    import torch
+
+    from drumline.lightning import Trainer
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weights, self.wanted = torch.nn.ParameterList([*torch.zeros(2, 1)]), 0
+            self.automatic_optimization = False
+
+        def training_step(self, batch, number):
+            crash_once_saved(gang, name, 2)
+            self.wanted -= torch.cat(gang.all_gather(ids := batch["id"].float().square())).mean().item()
+            is_due = number % 4 == 3 or self.trainer.is_last_batch
+            for optimiser, weight in zip(self.optimizers(), self.weights, strict=True):
+                with optimiser.toggle_model(sync_grad=is_due):
+                    self.manual_backward(weight.sum() * ids.mean())
+                    if is_due:
+                        optimiser.step()
+                        optimiser.zero_grad()
+
+        def configure_optimizers(self):
+            return [torch.optim.SGD([each], 1) for each in self.weights]
+
+    Trainer(gang, 1, max_epochs=2, ddp={"find_unused_parameters": True}).fit(module := Module())
+    return [each.item() / module.wanted for each in module.weights]
+
+
+def test_lightning_accumulates_for_two_optimisers_past_a_restart_and_an_empty_batch():
+    pytest.importorskip("drumline.lightning")
+    result = run(partial(with_two_optimisers, name="two"), 13, name="two", checkpoint_every=2)
+    assert result.generations == 2 and result.values[0] == pytest.approx([1, 1], 1e-5)
+
+
+def test_the_manuals_mean_by_class_weights_under_lightning():
+    pytest.importorskip("drumline.lightning")
+
+    def fit(gang):
+        import lightning
+        import torch
+        from torch.nn.functional import cross_entropy
+
+        from drumline.lightning import Trainer
+
+        weights = torch.tensor([1.0, 5, 20])
+
+        class Module(lightning.LightningModule):
+            def __init__(self):
+                super().__init__()
+                self.bias, self.wanted = torch.nn.Parameter(torch.zeros(3)), 0
+
+            def training_step(self, batch):
+                y = batch["id"].long() ** 2 // 3 % 3
+                joined = torch.cat(gang.all_gather(y))
+                outputs = self.bias.detach().requires_grad_().expand(len(joined), 3)
+                self.wanted -= torch.autograd.grad(cross_entropy(outputs, joined, weights), outputs)[0].sum(0)
+                rows, total = self.all_gather(torch.tensor([len(y), weights[y].sum()])).view(-1, 2).sum(0)
+                losses = cross_entropy(self.bias.expand(len(y), 3), y, weights, reduction="none")
+                return losses.mean() * rows / total
+
+            def configure_optimizers(self):
+                return torch.optim.SGD(self.parameters(), 1)
+
+        Trainer(gang, 4, max_epochs=1).fit(module := Module())
+        return (module.bias - module.wanted).abs().max().item()
+
+    assert run(fit).values[0] < 1e-6
 
 
 def test_lightning_refuses_a_batch_without_a_pass_and_an_earlier_releases_accumulation():

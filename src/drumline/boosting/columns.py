@@ -1,6 +1,7 @@
 """Matrices that are made from named columns, with no code of the user's between the share and them."""
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -12,17 +13,19 @@ from drumline.errors import PlanError
 from drumline.training.api import Gang
 
 ShareName = Literal["data", "validation"]
+PARTS = "features", "labels", "weights"
 
 
 class Columns(NamedTuple):
     features: np.ndarray
     label: np.ndarray
     weight: np.ndarray | None
-    names: list[str]  # Of the features.
+    names: tuple[list[str], str, str | None]  # Of those three.
 
 
 class _Made(NamedTuple):
-    feature_sums: np.ndarray
+    features: list[str]
+    sums: dict[str, np.ndarray]
     digest_of: Callable[[Any], object]  # Of what the library lets the user change afterwards.
     digest: object
 
@@ -47,22 +50,45 @@ def read_columns(
             )
         return np.asarray(rows[name])
 
+    def without_nulls(name: str) -> np.ndarray:
+        """LightGBM would take them for zeros."""
+        if np.isnan(values := column(name)).any():
+            raise PlanError(
+                f"the column {name!r} has a null or NaN, which cannot be a label or a weight. Before "
+                f"dl.train, fill those in, or write .filter(pl.col({name!r}).is_not_nan())"
+            )
+        return values
+
     if not (parts := [column(name) for name in names]):
         raise ValueError("name at least one column of features")
     table = parts[0] if len(parts) == 1 and parts[0].ndim == 2 else np.column_stack(parts)
-    return Columns(table, column(label), None if weight is None else column(weight), names)
+    weights = None if weight is None else without_nulls(weight)
+    return Columns(table, without_nulls(label), weights, (names, label, weight))
 
 
 def note_made(gang: Gang, matrix: object, columns: Columns, digest_of: Callable[[Any], object]) -> None:
     """The dataset's fingerprint shows an edit of the columns, and their names a choice of others."""
-    of_names = np.uint32(xxh32_intdigest(repr(columns.names).encode()) * (gang.rank == 0))
-    _made[matrix] = _Made(np.append(column_sums(columns.features), of_names), digest_of, digest_of(matrix))
+    sums = {}
+    for part, values, names in zip(PARTS, columns[:3], columns.names, strict=True):
+        of_names = xxh32_intdigest(repr(names).encode()) if gang.rank == 0 else 0
+        sums[part] = np.append(column_sums(values), np.uint32(of_names))
+    _made[matrix] = _Made(columns.names[0], sums, digest_of, digest_of(matrix))
 
 
-def made_sums(matrix: object) -> np.ndarray | None:
-    """The `column_sums` of its features, or None if the user has made or changed it."""
+def made_sums(matrix: object) -> dict[str, np.ndarray] | None:
+    """The `column_sums` of its `PARTS`, or None if the user has made or changed it."""
     made = _made.get(matrix)
-    return made.feature_sums if made and made.digest_of(matrix) == made.digest else None
+    return made.sums if made and made.digest_of(matrix) == made.digest else None
+
+
+def require_same_features(matrices: Iterable[object]) -> None:
+    """The libraries know a feature only by its place."""
+    for one, other in pairwise(_made[each].features for each in matrices if each in _made):
+        if one != other:
+            raise PlanError(
+                f"one set of rows has the features {one}, and another {other}. Name the same columns in the "
+                "same order"
+            )
 
 
 def refuse_own(gang: Gang, matrices: Iterable[object], has_objective: bool, maker: str) -> None:

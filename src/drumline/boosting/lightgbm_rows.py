@@ -115,10 +115,10 @@ def digest_of_fields(rows: lgb.Dataset) -> list[bytes | bool]:
 
 def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
     """Of a Dataset that is not yet constructed."""
+    if made := made_sums(rows):
+        return made
     table, features = rows.data, np.zeros(0, np.uint64)
-    if (made := made_sums(rows)) is not None:
-        features = made
-    elif isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
+    if isinstance(table, np.ndarray) or scipy.sparse.issparse(table):
         features = column_sums(table)
     elif hasattr(table, "shape"):
         columns = (
@@ -128,6 +128,16 @@ def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:
         )
         features = np.hstack([column_sums(_numbers_of(each)) for each in columns])
     return {"features": features, "labels": column_sums(rows.label), "weights": column_sums(rows.weight)}
+
+
+def other_sums_of(rows: lgb.Dataset, rank: int) -> dict[str, np.ndarray]:
+    """The categorical features are the same on all ranks, so one counts them."""
+    listed = () if rank or rows.categorical_feature == "auto" else rows.categorical_feature
+    sums = {
+        name: column_sums(np.ravel(() if (each := getattr(rows, name)) is None else each))
+        for name in ("init_score", "group", "position")
+    }
+    return sums | {"categorical_feature": np.array(sorted(crc32(str(each).encode()) for each in listed), int)}
 
 
 def _numbers_of(column: Any) -> Any:

@@ -101,6 +101,9 @@ class RoundTrainer(Protocol[B]):
     def training_sums(self) -> dict[str, np.ndarray]:
         """The `column_sums` of this rank's features, labels and weights, before `begin`."""
 
+    def other_sums(self) -> dict[str, np.ndarray]:
+        """The same, of all else in its rows that decides the trees, by the library's names."""
+
     def binned(self) -> Bins | None:
         """If nothing is known of this rank's features but their bins."""
 
@@ -183,7 +186,9 @@ def _count_edit_of_bins(gang: Gang, saved: Saved, own: Bins | None) -> None:
 
 def _digests(gang: Gang, saved: Saved, trainer: RoundTrainer[B]) -> dict[str, bytes]:
     _count_edit_of_bins(gang, saved, trainer.binned())
-    ranks = gathered(gang, sums := trainer.training_sums())
+    # An earlier release noted no others, so they would look like edits.
+    sums = trainer.training_sums() | (trainer.other_sums() if gang._tracker.began_in >= 7 else {})
+    ranks = gathered(gang, sums)
     totals = {
         name: [sum(each) % 2**32 for each in zip_longest(*(r[name].tolist() for r in ranks), fillvalue=0)]
         for name in sums

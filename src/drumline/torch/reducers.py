@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
-from drumline.torch.gradients import never_held, weigh_equally, wrappers
+from drumline.torch.gradients import never_held, weigh_by_rows, weigh_equally, wrappers
 from drumline.torch.weights import refuse_nan
 from drumline.training.member.handle import Gang
 
@@ -59,9 +59,14 @@ def _check_next_gradient(gang: Gang, parameter: torch.Tensor) -> None:
     hook = parameter.register_post_accumulate_grad_hook(check)
 
 
+def _is_weighed_by_rows(ddp: DistributedDataParallel) -> bool:
+    """That hook leaves out a rank without rows, and where Lightning accumulates, its gradients are zeroed."""
+    return any(hook is weigh_by_rows for hook, _ in ddp._comm_hooks)
+
+
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
     gang = getattr(ddp.process_group, "_gang", None)
-    if gang and gang._steps.batch_rows == 0 and torch.is_grad_enabled():
+    if gang and gang._steps.batch_rows == 0 and torch.is_grad_enabled() and not _is_weighed_by_rows(ddp):
         for parameter in (each for each in ddp.parameters() if each.requires_grad):
             _check_next_gradient(gang, parameter)
     if ddp in _put_off and ddp.require_backward_grad_sync and torch.is_grad_enabled():

@@ -38,9 +38,17 @@ def refuse_several(gang: Gang, advice: str) -> NoReturn:
     raise ValueError(f"these gradients may come from several batches, which rows cannot weigh. {advice}")
 
 
-def follows_empty_batch(gang: Gang, module: torch.nn.Module) -> bool:
-    """Whether a loss has had a weight of zero since the module was last averaged."""
-    return bool(gang._tracker.gradient_weights.empty_in >= vars(module).get(WINDOW, 0))
+def check_weighted(gang: Gang, module: torch.nn.Module) -> None:
+    """Before an averaging whose losses, the loop says, have had their batches' weights."""
+    gang._check_may_accumulate()
+    weights = gang._tracker.gradient_weights
+    if gang.size > 1 and weights.has_unweighted_rows:
+        raise ValueError(
+            "weighted=True says that each batch's loss was multiplied by gang.batch_weight, which the loop "
+            "has not read. Multiply by it or, if the losses have weights of your own, pass weight=1 instead"
+        )
+    if weights.empty_in >= vars(module).get(WINDOW, 0):  # Since the module was last averaged.
+        refuse_nan(each for each in module.parameters() if each.requires_grad)
 
 
 def refuse_nan(parameters: Iterable[torch.Tensor]) -> None:
