@@ -45,6 +45,7 @@ def gang_of_one(tracker, step, snapshots):
         step=step,
         report=lambda **_: None,
         all_reduce=lambda array: array,
+        _tracker=tracker,
         _steps=SimpleNamespace(
             track_booster=lambda objects: tracker.track(objects, at_once=True),
             rounds=lambda count, _, __, top, terms: rounds(tracker, step, snapshots, count, top),
