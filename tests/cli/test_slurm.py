@@ -314,7 +314,10 @@ def test_without_a_backup_a_named_model_stays_and_an_unnamed_one_goes(slurm):
 
 def test_a_finished_run_that_newer_ones_pushed_out_of_the_backup_stays(slurm):
     (slurm.work / "one.py").write_text(HELD)
-    (slurm.work / "sweep.py").write_text(HELD.replace("dl.train(", "for _ in range(3): dl.train("))
+    step = HELD[HELD.index("@dl.step") :]
+    (slurm.work / "sweep.py").write_text(
+        HELD + step.replace("train()", "two()") + step.replace("train()", "three()")
+    )
     slurm.run("drumline", "backup", "init", "backup")
     job = slurm.batch("--backup backup sweep.py")
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED")

@@ -49,7 +49,7 @@ def _intact(path, token):
                 part = sealed.read_part(file, digest, size, token)
             else:
                 with path.with_name(sealed.part_name(digest, token)).open("rb") as own:
-                    part = sealed.read_part(own, digest, size, token)
+                    part = sealed.read_part(own, digest, size, token) + own.read()
             if xxhash.xxh3_128_hexdigest(part) != digest:
                 return None
         return Copy(*(manifest["bundle"][name] for name in Copy._fields))
