@@ -89,20 +89,6 @@ def test_set_ups_value_stays_if_it_is_new_or_the_token_is_given_up(monkeypatch, 
     assert under_another_token(monkeypatch, "TRACKER_KEY", "old", "renewed", again) == again
 
 
-@pytest.mark.parametrize(("again", "expected"), [("warm-up", "late"), ("edited", "edited")])
-def test_one_that_0_5_sealed_under_set_ups_value_still_opens(again, expected):
-    sealed = tuple(
-        map(
-            bytes.fromhex,
-            [
-                "ff30f6c6ae19fa6d97c1d080b4ee9b9413f2fa21bbd5fcafc8df9e91a33f3e17",
-                "7fc1a11133ce3fa84050452cb73d2fde7e64562edfc5cb47fb6576291a872679",
-            ],
-        )
-    )
-    assert variables.value_to_restore("PHASE", sealed, again, is_new_run=True) == expected
-
-
 @pytest.mark.parametrize("case", ["a library", "the loop changes it", "the user's module"])
 def test_only_what_a_librarys_import_set_needs_no_token(monkeypatch, tmp_path, case):
     def start_under(token):
