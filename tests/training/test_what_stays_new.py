@@ -1,6 +1,7 @@
 """A value of set-up is its first one, or is declared, or stops the run by name."""
 
 import contextlib
+import functools
 import os
 import sys
 import threading
@@ -49,6 +50,25 @@ def test_what_is_declared_stays_new_and_nothing_else_does():
 
     result = train(fit, "declared", 1)
     assert (result.generations, result.values) == (2, [(1, {"try": 1, "attempt": 0})])
+
+
+def test_a_run_that_declares_a_partial_resumes_after_an_edit():
+    def fit_with(rate):
+        def fit(gang):
+            gang.per_process("say")
+            say = functools.partial(max, gang.generation)
+            for epoch in gang.epochs(1):
+                for _ in epoch.batches(10):
+                    say(rate)
+                    assert rate == 2 or gang.step < 6
+            return rate
+
+        return fit
+
+    options = {"workers": 1, "name": "declared partial", "checkpoint_every": 2}
+    with pytest.raises(dl.TaskError):
+        dl.train(fit_with(1), dl.range(100), **options)
+    assert dl.train(fit_with(2), dl.range(100), resume=True, changed=["rate"], **options).values == [2]
 
 
 TOKEN = "first"

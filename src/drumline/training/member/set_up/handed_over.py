@@ -136,7 +136,7 @@ class HandedOver:
     def _held_by_library(self, index: int) -> Iterator[int]:
         obj, node = self._record.objects[index], self._record.nodes[index]
         cls: Any = type(obj)
-        if cls is functools.partial:
+        if cls is functools.partial and node.kind != "exempt":
             listed, named = (self._record.nodes[node.edges[each]].edges for each in ("args", "keywords"))
             given: list[Places] = [frozenset({at}) for at in listed.values()]
             by_name: dict[str, Places] = {str(name): frozenset({at}) for name, at in named.items()}
