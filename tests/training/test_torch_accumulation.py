@@ -277,7 +277,11 @@ def test_lightning_accumulates_for_two_optimisers_past_a_restart_and_an_empty_ba
     assert result.generations == 2 and result.values[0] == pytest.approx([1, 1], 1e-5)
 
 
-def test_the_manuals_mean_by_class_weights_under_lightning():
+COUNTS_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks count by their rows")
+
+
+@pytest.mark.parametrize("way", ["the manual's", pytest.param("PyTorch's", marks=COUNTS_ROWS)])
+def test_a_mean_by_class_weights_under_lightning(way):
     pytest.importorskip("drumline.lightning")
 
     def fit(gang):
@@ -299,6 +303,8 @@ def test_the_manuals_mean_by_class_weights_under_lightning():
                 joined = torch.cat(gang.all_gather(y))
                 outputs = self.bias.detach().requires_grad_().expand(len(joined), 3)
                 self.wanted -= torch.autograd.grad(cross_entropy(outputs, joined, weights), outputs)[0].sum(0)
+                if way == "PyTorch's":
+                    return cross_entropy(self.bias.expand(len(y), 3), y, weights)
                 rows, total = self.all_gather(torch.tensor([len(y), weights[y].sum()])).view(-1, 2).sum(0)
                 losses = cross_entropy(self.bias.expand(len(y), 3), y, weights, reduction="none")
                 return losses.mean() * rows / total
