@@ -134,7 +134,7 @@ def test_the_first_request_is_repeated_though_it_has_used_up_the_time(s3_store, 
 
 def test_a_functions_large_block_is_cut_into_files(tmp_path):
     rows = parquet.LARGEST_FILE_BYTES // 8 + 1000
-    dl.range(rows, blocks=1).map_batches(lambda block: block).write_parquet(tmp_path)
+    dl.range(1, blocks=1).map_batches(lambda _: pl.select(id=pl.int_range(rows))).write_parquet(tmp_path)
     assert len(list(tmp_path.glob("*.parquet"))) == 2
     assert dl.read_parquet(tmp_path).count() == rows
 

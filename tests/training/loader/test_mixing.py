@@ -64,6 +64,18 @@ def test_every_step_is_a_fair_sample(rows):
     assert not np.array_equal(first, second)
 
 
+def test_input_that_is_sorted_by_thousands_of_labels_is_mixed():
+    def fit(gang):
+        labels = set()
+        for epoch in gang.epochs(1, max_steps=10):
+            for batch in epoch.batches(1000):
+                labels.update(batch["label"].tolist())
+        return len(labels)
+
+    rows = dl.range(400_000, blocks=40).select(label=pl.col("id") // 100, text=pl.lit("x" * 400))
+    assert dl.train(fit, rows, workers=1, seed=0).values[0] > 3000  # A full shuffle gives about 3,680.
+
+
 def test_a_scatter_in_two_passes_mixes_as_well(monkeypatch):
     monkeypatch.setattr(sizes, "bucket_count", lambda *_: 1)
     check_mixed(labels_by_step(sorted_labels())[0])
