@@ -50,7 +50,7 @@ def test_a_sharded_optimiser_refuses_other_workers_by_name():
 
 def test_an_edit_of_autocast_around_the_loop_must_be_named():
     train("cast", 1)
-    with pytest.raises(dl.ResumeError, match=r"changed=\['autocast'\]"):
+    with pytest.raises(dl.ResumeError, match=r"changed=\['torch.autocast'\]"):
         train("cast", 2, casts=True)
     assert train("cast", 2, changed=["autocast"], casts=True) == 4
     assert train("cast", 3, casts=True) == 6
