@@ -17,7 +17,7 @@ from tests.support.waiting import wait_for
 GUIDE = (Path(__file__).parents[2] / "docs" / "deployment.md").read_text()
 GUIDE = GUIDE.replace("/opt/drumline", sys.prefix).replace("10.0.0.", "192.0.2.")
 UNITS = dict(zip(("controller", "node"), re.findall(r"```ini\n(.*?)```", GUIDE, re.DOTALL), strict=True))
-SETTINGS = dict(re.findall(r"^([A-Z_]+)=(.*)$", GUIDE, re.MULTILINE))
+SETTINGS = dict(re.findall(r"^([A-Z_]+)=(\S*)$", GUIDE, re.MULTILINE))
 SYSTEMD_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin"
 PROGRAM = """
 import drumline as dl
