@@ -170,6 +170,7 @@ def test_an_order_that_cannot_be_restored_is_caught_if_it_matters(connected):
             return self.number * int(os.environ["STRIDE"]) % 8
 
     def fit(gang):
+        gang.per_process("os.environ.STRIDE")
         os.environ["STRIDE"] = "3" if gang.generation else "1"
         weights, waiting = np.zeros(1), set()
         gang.track(weights=weights)
