@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from drumline.garbage import making_lasting_objects
+from drumline.system.garbage import making_lasting_objects
 from tests.support import apart, fake_s3, network
 from tests.support.cluster import Cluster
 from tests.support.early_failures import EarlyFailures

@@ -8,9 +8,9 @@ import pytest
 
 from drumline.control.records import open_records
 from drumline.control.records.interface import ControllerPeer
-from drumline.data.io.written_names import WriteId
-from drumline.data.output_folder import Folder
-from drumline.data.publish import Write
+from drumline.data.files.written_names import WriteId
+from drumline.data.write.output_folder import Folder
+from drumline.data.write.publish import Write
 from drumline.launch import ports
 from drumline.launch.folder import ClusterFolder
 

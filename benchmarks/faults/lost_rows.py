@@ -28,7 +28,7 @@ from benchmarks.programs.nightly_job import MIXER, SHIFT, Model, feature_rows, r
 from drumline.data.block_stream import BlockStream
 from drumline.data.planner import sizes
 from drumline.data.scheduler.executors import Engine, engine_of
-from drumline.runtime.connecting import current_session
+from drumline.runtime.session.connecting import current_session
 
 MARK_EVERY = 8
 STALL_S = 0.2  # Beyond the usual time between marks.

@@ -55,7 +55,7 @@ def measure(folder: str, storage_options: dict[str, str] | None) -> None:
     import pyarrow.parquet  # noqa: F401  # Imports are not timed.
 
     import drumline as dl
-    from drumline.data.io.source import Tally
+    from drumline.data.sources.source import Tally
 
     source, total = dl.read_parquet(folder, storage_options=storage_options).plan.source, 0
     splits, start = source.splits(source.pin(), 32 << 20), time.process_time()

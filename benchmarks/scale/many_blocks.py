@@ -17,7 +17,7 @@ import psutil
 
 import drumline as dl
 from benchmarks.harness import local_cluster, print_figures, scratch_folder
-from drumline.runtime.connecting import current_session
+from drumline.runtime.session.connecting import current_session
 
 ROWS_PER_BLOCK, STEPS, EPOCHS, TICK_S = 8, 200, 3, 0.002
 

@@ -9,7 +9,7 @@ import msgspec
 from benchmarks.harness import print_figures
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, MemberStatus
-from drumline.runtime.session import REPORT_INTERVAL_S
+from drumline.runtime.session.session import REPORT_INTERVAL_S
 from drumline.training.driver.step_times import StepTimesRecord
 from drumline.training.member.reporter import INTERVAL_S
 from drumline.training.messages import MemberProgress, Sender

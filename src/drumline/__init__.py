@@ -24,7 +24,7 @@ def _load(path: str) -> ModuleType:
     name = f"drumline.{path}"
     if name in sys.modules:
         return import_module(name)
-    with import_module("drumline.garbage").making_lasting_objects():
+    with import_module("drumline.system.garbage").making_lasting_objects():
         return import_module(name)
 
 

@@ -12,7 +12,7 @@ from drumline.backup.job_logs import LogFiles
 from drumline.control.backup.backups import COPY_INTERVAL_S
 from drumline.control.backup.failures import LONGEST_RETRY_S, RETRY_S
 from drumline.control.backup.service import PATIENCE_S
-from drumline.control.controller import Controller
+from drumline.control.machine.controller import Controller
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, BackupProgress, RunCopy, RunHistory

@@ -3,11 +3,11 @@
 import pytest
 from cryptography.fernet import Fernet
 
-from drumline import encryption
 from drumline.backup.job_logs import LogFiles
 from drumline.backup.places import Folder
 from drumline.launch.folder import ClusterFolder
 from drumline.protocol.job_log_messages import TakeKey, WriteLog, log_secret
+from drumline.system import encryption
 
 MONDAY, TUESDAY, WORK = "a" * 24, "b" * 24, "c" * 24
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.control.backup.failures import RETRY_S
 from drumline.control.backup.service import SILENCE_S
-from drumline.control.controller import NEWCOMERS_WAIT_S
+from drumline.control.machine.controller import NEWCOMERS_WAIT_S
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AdoptRuns, AwaitRemoval, BackupProgress
 from drumline.protocol.control_messages import CloseJob, DeleteCheckpoint, FindCheckpoint

@@ -10,9 +10,9 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.cli.status import _show_gangs, _show_members, _show_steps, last_values
-from drumline.control.archive import Archive
-from drumline.control.effects import TimePassed
-from drumline.control.schema import ProgressRecord
+from drumline.control.machine.effects import TimePassed
+from drumline.control.machine.schema import ProgressRecord
+from drumline.control.runs.archive import Archive
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.metric_history import MetricHistory, Series
 from drumline.protocol.status_messages import GangProgress, GetEvents

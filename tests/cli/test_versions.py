@@ -13,7 +13,7 @@ AS_SUBMITTED = """
     import sys
     import drumline as dl
     from drumline.protocol.types import Caller
-    from drumline.runtime.session import Session
+    from drumline.runtime.session.session import Session
 
     try:
         Session([sys.argv[1]], sys.argv[2].encode(), Caller("j1", 0))

@@ -5,8 +5,8 @@ from collections import defaultdict, deque
 
 from msgspec.structs import replace
 
-from drumline.control.controller import TICK_S, Controller
-from drumline.control.effects import (
+from drumline.control.machine.controller import TICK_S, Controller
+from drumline.control.machine.effects import (
     Answered,
     Disconnected,
     Notify,
@@ -19,12 +19,12 @@ from drumline.control.effects import (
     Write,
     Written,
 )
-from drumline.linux import signal_reach
 from drumline.protocol import control_messages as messages
 from drumline.protocol import types
 from drumline.protocol.node_messages import Assign, DropCopies, PruneArtifacts
 from drumline.protocol.status_messages import GetStatus
 from drumline.protocol.types import Artifact, Caller, NodeInfo
+from drumline.system.linux import signal_reach
 
 
 class FakeNode:

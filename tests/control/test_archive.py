@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from drumline.control import archive
-from drumline.control.jobs import ENDED_JOBS_KEPT
+from drumline.control.jobs.jobs import ENDED_JOBS_KEPT
+from drumline.control.machine.status import slowest_rank
 from drumline.control.records.interface import check_size
-from drumline.control.status import slowest_rank
+from drumline.control.runs import archive
 from drumline.protocol import control_messages as messages
 from drumline.protocol.metric_history import MAX_NAME_LENGTH, NAMES_KEPT, POINTS_KEPT, MetricHistory, Series
 from drumline.protocol.status_messages import (

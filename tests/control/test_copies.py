@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import NotRecordedError

@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
-from drumline.control import schema
-from drumline.control.controller import NEWCOMERS_WAIT_S
+from drumline.control.machine import schema
+from drumline.control.machine.controller import NEWCOMERS_WAIT_S
 from drumline.control.records.interface import RESTORED_KEY
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.draining import STOPPING_PATIENCE_S
-from drumline.control.effects import Disconnected
+from drumline.control.machine.effects import Disconnected
+from drumline.control.nodes.draining import STOPPING_PATIENCE_S
 from drumline.protocol.call_messages import NoteCall
 from drumline.protocol.control_messages import (
     AbortGeneration,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.history import MAX_ERROR_LENGTH, shortened, summary_of
+from drumline.control.machine.history import MAX_ERROR_LENGTH, shortened, summary_of
 from drumline.runtime.failures import in_one_line, task_error
 from drumline.training.failures import describe_error
 

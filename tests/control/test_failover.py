@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from drumline.control.effects import TimePassed
+from drumline.control.machine.effects import TimePassed
 from drumline.control.records.interface import RecordsError
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import control_messages as messages

@@ -1,7 +1,8 @@
 """The controller's copy of programs' output."""
 
-from drumline.control import kept_logs, schema
-from drumline.control.outbox import Outbox
+from drumline.control.jobs import kept_logs
+from drumline.control.machine import schema
+from drumline.control.machine.outbox import Outbox
 from drumline.node.programs import program_log
 from drumline.protocol.insight_messages import NoteOutput
 from drumline.protocol.node_messages import LogChunk, ReadLog

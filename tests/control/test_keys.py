@@ -2,8 +2,8 @@
 
 import pytest
 
-from drumline.control.jobs import ENDED_JOBS_KEPT
-from drumline.control.schema import KeyRecord
+from drumline.control.jobs.jobs import ENDED_JOBS_KEPT
+from drumline.control.machine.schema import KeyRecord
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import KeyFinishedError, ListCalls, NoteCall

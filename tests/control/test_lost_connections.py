@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from drumline.control.effects import Disconnected
-from drumline.control.jobs import ATTACH_WAIT_S
+from drumline.control.jobs.jobs import ATTACH_WAIT_S
+from drumline.control.machine.effects import Disconnected
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.drain_messages import Drain

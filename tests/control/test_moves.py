@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.moves import GIVE_BACK_S
+from drumline.control.runs.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
 from drumline.protocol.move_messages import EndReplica, LeaseReplica, MoveRefusedError
 from drumline.rpc.frames import FencedError

@@ -6,9 +6,9 @@ import contextlib
 import pytest
 
 from drumline.control.config import ControllerConfig
-from drumline.control.generations import Generations
-from drumline.control.jobs import Jobs
+from drumline.control.jobs.jobs import Jobs
 from drumline.control.records import open_records
+from drumline.control.runs.generations import Generations
 from drumline.control.scheduling.gang_queue import GangQueue
 from drumline.control.scheduling.pools import Pools
 from drumline.control.server import ControllerServer

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from drumline.control.draining import STOPPING_PATIENCE_S
+from drumline.control.nodes.draining import STOPPING_PATIENCE_S
 from drumline.protocol.call_messages import NoteCall
 from drumline.protocol.drain_messages import Drain
 from tests.control.harness import Bench

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from drumline.control.jobs import ENDED_JOBS_KEPT
+from drumline.control.jobs.jobs import ENDED_JOBS_KEPT
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.status_messages import GetEvents, GetStatus
@@ -197,7 +197,7 @@ def test_a_newest_run_that_saved_nothing_outlasts_its_job_until_it_is_deleted():
 
 @pytest.mark.parametrize("is_marked_by_0_6", [False, True])
 def test_an_unnamed_runs_checkpoint_outlasts_the_record_of_its_job(monkeypatch, is_marked_by_0_6):
-    monkeypatch.setattr("drumline.control.jobs.ENDED_JOBS_KEPT", 2)
+    monkeypatch.setattr("drumline.control.jobs.jobs.ENDED_JOBS_KEPT", 2)
     program, run = start(bench := Bench(), None)
     program.commit(run, 1, final=True).result()
     program.call(messages.CloseJob(program.caller, "finished"))

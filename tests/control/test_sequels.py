@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.jobs import MAX_FRUITLESS_ATTEMPTS
+from drumline.control.jobs.jobs import MAX_FRUITLESS_ATTEMPTS
 from drumline.protocol.call_messages import GetCleanEnds, NoteCall
 from drumline.protocol.control_messages import DriverEnded
 from drumline.protocol.types import Caller

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control import jobs
+from drumline.control.jobs import jobs
 from drumline.errors import Error
 from drumline.protocol.call_messages import SeriesStuckError
 from drumline.protocol.control_messages import CancelJob, DriverEnded

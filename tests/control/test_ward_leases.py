@@ -2,8 +2,8 @@
 
 import pytest
 
-from drumline.control.effects import Disconnected
-from drumline.control.membership import SILENCE_S
+from drumline.control.machine.effects import Disconnected
+from drumline.control.nodes.membership import SILENCE_S
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S
 from tests.control.harness import Bench
 

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from drumline.control.health import FULL_S
+from drumline.control.nodes.health import FULL_S
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.control_messages import NotRecordedError
 from drumline.protocol.drain_messages import Drain

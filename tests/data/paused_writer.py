@@ -14,7 +14,7 @@ PROGRAM = """
 import json, os, pathlib, sys, time
 import polars as pl
 import drumline as dl
-from drumline.data.io.destination import Destination
+from drumline.data.write.destination import Destination
 
 note, folder, operation, options = pathlib.Path(sys.argv[1]), *sys.argv[2:]
 options = {"overwrite": True, "storage_options": json.loads(options)}

@@ -4,7 +4,7 @@ import pickle
 
 import polars as pl
 
-from drumline.data.io.source import Tally
+from drumline.data.sources.source import Tally
 
 
 def read(dataset, split_bytes=1 << 25, columns=None, predicate=None, tally=None):

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from drumline.data.io.memory import FrameSource
 from drumline.data.planner import join_sides, sizes
+from drumline.data.sources.memory import FrameSource
 from tests.data.generated import generate
 
 

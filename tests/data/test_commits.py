@@ -11,16 +11,15 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.data import output_folder, publish, turns
-from drumline.data.io import staging
-from drumline.data.io.destination import Destination
-from drumline.data.io.listing import Listing
-from drumline.data.io.local import LocalStorage
-from drumline.data.io.named_partitions import NamedPartitions
-from drumline.data.io.s3_client import S3Client
-from drumline.data.io.s3_errors import BadKeysError, NotFoundError
-from drumline.data.io.written_names import WriteId, tag_in
-from drumline.data.output_folder import Folder
+from drumline.data.files.listing import Listing
+from drumline.data.files.local import LocalStorage
+from drumline.data.files.named_partitions import NamedPartitions
+from drumline.data.files.written_names import WriteId, tag_in
+from drumline.data.write import output_folder, publish, staging, turns
+from drumline.data.write.destination import Destination
+from drumline.data.write.output_folder import Folder
+from drumline.s3.client import S3Client
+from drumline.s3.errors import BadKeysError, NotFoundError
 from tests.support.fake_s3 import CUT_SHORT
 from tests.support.memory_s3 import MemoryS3
 

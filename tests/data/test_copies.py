@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import drumline as dl
-from drumline.data.io import ledger, local
+from drumline.data.files import ledger, local
 from tests.support.waiting import wait_for
 
 # Workers are sent to another folder than the program's, so one path names two files.
@@ -152,7 +152,7 @@ def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_clu
     program = """
         import asyncio, atexit, concurrent.futures.thread
         import drumline as dl
-        from drumline.runtime.session_calls import CallInSession, answer_call
+        from drumline.runtime.session.session_calls import CallInSession, answer_call
 
         @atexit.register
         def late_call():

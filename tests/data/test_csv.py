@@ -13,7 +13,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io.source import Tally
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 
 CLEAN = 'id,name,price\n1,"Smith, J",1.5\n2,Zoë,\n3,"say ""hi""",-2.0\n'

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import polars as pl
 import pytest
 
-from drumline.data.io import csv_plain
+from drumline.data.formats.csv import plain as csv_plain
 
 TYPES = [dtype() for dtype in csv_plain.RULES if dtype != pl.Float32]
 ODD = [

@@ -8,8 +8,8 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import csv_skipping
-from drumline.data.io.source import ScanOptions, Tally
+from drumline.data.formats.csv import skipping as csv_skipping
+from drumline.data.sources.source import ScanOptions, Tally
 from tests.data.reading import write
 
 c = pl.col

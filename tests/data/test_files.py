@@ -12,8 +12,8 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import parquet
-from drumline.data.io.source import Tally
+from drumline.data.formats.parquet import reader as parquet
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 
 FORMATS = ["csv", "ndjson", "parquet"]
@@ -298,7 +298,7 @@ def test_a_column_that_is_null_in_all_sampled_files_takes_another_files_type(tmp
 
 
 def test_the_search_for_a_type_reads_few_footers(tmp_path, monkeypatch):
-    monkeypatch.setattr("drumline.data.io.files.SEARCHED_FOOTERS", 3)
+    monkeypatch.setattr("drumline.data.files.files.SEARCHED_FOOTERS", 3)
     for index in range(9):
         pl.DataFrame({"note": ["late" if index == 1 else None]}).write_parquet(tmp_path / f"{index}.parquet")
     with pytest.raises(dl.InputError, match=r"1\.parquet: .*schema_overrides="):

@@ -7,7 +7,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io.source import Tally
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 from tests.support.waiting import wait_for
 

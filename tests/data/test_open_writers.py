@@ -11,7 +11,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io import open_writers
+from drumline.data.files import open_writers
 from tests.data.reading import read, write
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")

@@ -6,9 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.data import output_folder, publish
-from drumline.data.io import staging
-from drumline.data.io.staging import Staging
+from drumline.data.write import output_folder, publish, staging
+from drumline.data.write.staging import Staging
 from tests.data.test_commits import CURRENT, Interruption, Table, killed_after
 from tests.data.test_commits import new_table as new_table
 

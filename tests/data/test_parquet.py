@@ -11,8 +11,11 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, ranges
-from drumline.data.io.s3 import S3Storage
+from drumline.data.files import ranges
+from drumline.data.files.s3 import S3Storage
+from drumline.data.formats.parquet import arrow as parquet_arrow
+from drumline.data.formats.parquet import dictionaries as parquet_dictionaries
+from drumline.data.formats.parquet import reader as parquet
 from tests.data.parquet_files import write_random
 from tests.data.reading import read, write
 

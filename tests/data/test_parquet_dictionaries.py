@@ -11,9 +11,12 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io import parquet, parquet_arrow, parquet_dictionaries, parquet_pages
-from drumline.data.io.parquet_thrift import Struct, varint
-from drumline.data.io.source import Tally
+from drumline.data.formats.parquet import arrow as parquet_arrow
+from drumline.data.formats.parquet import dictionaries as parquet_dictionaries
+from drumline.data.formats.parquet import pages as parquet_pages
+from drumline.data.formats.parquet import reader as parquet
+from drumline.data.formats.parquet.thrift import Struct, varint
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 
 

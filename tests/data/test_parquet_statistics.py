@@ -6,12 +6,12 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 
-from drumline.data.io.listing import Portion
-from drumline.data.io.parquet_footer import Footer
-from drumline.data.io.parquet_groups import row_groups
-from drumline.data.io.parquet_statistics import groups_that_may_match, groups_that_may_pass
-from drumline.data.io.source import KeyRange
-from drumline.data.io.storage import File
+from drumline.data.files.listing import Portion
+from drumline.data.formats.parquet.footer import Footer
+from drumline.data.formats.parquet.groups import row_groups
+from drumline.data.formats.parquet.statistics import groups_that_may_match, groups_that_may_pass
+from drumline.data.sources.source import KeyRange
+from drumline.places.storage import File
 
 c = pl.col
 ROWS = pl.select(n=pl.int_range(1000)).with_columns(

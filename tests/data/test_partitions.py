@@ -13,8 +13,8 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io.destination import Destination
-from drumline.data.output_folder import Folder
+from drumline.data.write.destination import Destination
+from drumline.data.write.output_folder import Folder
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 

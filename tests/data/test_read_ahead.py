@@ -10,10 +10,10 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io import read_ahead
-from drumline.data.io.read_ahead import ReadAhead
-from drumline.data.io.s3 import S3Storage
-from drumline.data.io.source import PLAIN_SCAN, Tally
+from drumline.data.files import read_ahead
+from drumline.data.files.read_ahead import ReadAhead
+from drumline.data.files.s3 import S3Storage
+from drumline.data.sources.source import PLAIN_SCAN, Tally
 from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("only_loopback")

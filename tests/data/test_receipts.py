@@ -17,13 +17,13 @@ import pyarrow.dataset
 import pytest
 
 import drumline as dl
-from drumline.data import publish
-from drumline.data.io import late_copies, receipts, staging
-from drumline.data.io.destination import Destination
-from drumline.data.io.s3_client import S3Client
-from drumline.data.io.slips import Slip
-from drumline.data.io.storage import File
-from drumline.data.io.written_names import WriteId, written_by
+from drumline.data.files import late_copies, receipts
+from drumline.data.files.slips import Slip
+from drumline.data.files.written_names import WriteId, written_by
+from drumline.data.write import publish, staging
+from drumline.data.write.destination import Destination
+from drumline.places.storage import File
+from drumline.s3.client import S3Client
 from tests.data.test_commits import Table
 from tests.support.waiting import wait_for
 

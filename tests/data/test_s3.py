@@ -22,13 +22,13 @@ from botocore.session import Session
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io.destination import Destination
-from drumline.data.io.s3_client import S3Client
-from drumline.data.io.slips import slip_at
-from drumline.data.io.source import Tally
-from drumline.data.io.written_names import written_by
+from drumline.data.files.slips import slip_at
+from drumline.data.files.written_names import written_by
+from drumline.data.sources.source import Tally
+from drumline.data.write.destination import Destination
 from drumline.launch.ports import choose_addresses
 from drumline.rpc.sockets import split_address
+from drumline.s3.client import S3Client
 from tests.data import paused_writer
 from tests.data.lake import tables
 from tests.data.reading import read

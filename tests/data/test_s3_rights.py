@@ -5,7 +5,7 @@ import threading
 import pytest
 
 import drumline as dl
-from drumline.data.io.destination import Destination
+from drumline.data.write.destination import Destination
 from tests.data.test_commits import Table
 
 pytestmark = pytest.mark.usefixtures("only_loopback")

@@ -11,9 +11,10 @@ from botocore.credentials import Credentials
 from botocore.session import Session
 
 import drumline as dl
-from drumline.data.io import s3_client, s3_credentials
-from drumline.data.io.s3_client import S3Client
-from drumline.data.io.source import Tally
+from drumline.data.sources.source import Tally
+from drumline.s3 import client as s3_client
+from drumline.s3 import credentials as s3_credentials
+from drumline.s3.client import S3Client
 from tests.data.reading import read
 from tests.support import fake_s3
 from tests.support.memory_s3 import MemoryS3

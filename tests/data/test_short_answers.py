@@ -6,8 +6,8 @@ import os
 import pytest
 
 import drumline as dl
-from drumline.data.io.local import LocalStorage
-from drumline.data.io.s3_client import S3Client
+from drumline.data.files.local import LocalStorage
+from drumline.s3.client import S3Client
 from tests.support import fake_s3
 
 pytestmark = pytest.mark.usefixtures("only_loopback")

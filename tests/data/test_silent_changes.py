@@ -12,8 +12,8 @@ import pyarrow as pa
 import pytest
 
 import drumline as dl
-from drumline.data.io.source import Tally
 from drumline.data.operators.parquet import encode
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 from tests.support.waiting import wait_for
 

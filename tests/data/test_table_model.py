@@ -9,8 +9,8 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io.receipts import is_within
-from drumline.data.output_folder import Folder
+from drumline.data.files.receipts import is_within
+from drumline.data.write.output_folder import Folder
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 

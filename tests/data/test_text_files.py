@@ -13,7 +13,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
-from drumline.data.io.text import SMALL_FILE_BYTES
+from drumline.data.formats.text import SMALL_FILE_BYTES
 from tests.data.reading import read, write
 
 CLEAN = "stop,name,riders,km\n0042,Quay,12,1.5\n042,Mill Road,,1200.25\n42,Park,-7,3.0\n"

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import drumline as dl
-from drumline.data.io.source import Tally
+from drumline.data.sources.source import Tally
 from tests.data.reading import read, write
 from tests.support import fake_s3
 from tests.support.waiting import wait_for

@@ -10,8 +10,8 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.io import s3_client
 from drumline.data.operators import parquet
+from drumline.s3 import client as s3_client
 from tests.data.reading import read, write
 from tests.data.test_folders import LOGS
 
@@ -156,8 +156,8 @@ def test_duckdbs_version_2_is_read_where_arrow_decodes(tmp_path, s3_store, monke
     rows = f"select i, ({hashes})::int as n, i::text as t from range(600000) t(i)"
     duckdb.sql(f"copy ({rows}) to '{tmp_path}/a' (format parquet, parquet_version v2)")
     s3_store.objects["a"] = (tmp_path / "a").read_bytes()
-    monkeypatch.setattr("drumline.data.io.parquet.GROUP_BYTES", 0)
-    monkeypatch.setattr("drumline.data.io.parquet.FRAME_BYTES", 1 << 17)
+    monkeypatch.setattr("drumline.data.formats.parquet.reader.GROUP_BYTES", 0)
+    monkeypatch.setattr("drumline.data.formats.parquet.reader.FRAME_BYTES", 1 << 17)
     rows = dl.read_parquet(
         "s3://b/a" if place == "s3" else tmp_path / "a", storage_options=s3_store.options()
     )

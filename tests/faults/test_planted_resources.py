@@ -10,8 +10,8 @@ from tests.faults.record import Sampled
 def test_3_a_checkpoint_on_one_disk(planted, short_job):
     cluster = planted(
         ("protocol/separation.py", "min(2, len(nodes))", "min(1, len(nodes))"),
-        ("control/membership.py", "COPIES_REQUIRED = 2", "COPIES_REQUIRED = 1"),
-        ("control/copies.py", "COPIES_WANTED = 3", "COPIES_WANTED = 1"),
+        ("control/nodes/membership.py", "COPIES_REQUIRED = 2", "COPIES_REQUIRED = 1"),
+        ("control/runs/copies.py", "COPIES_WANTED = 3", "COPIES_WANTED = 1"),
     )
     found = without_faults(cluster, short_job)
     assert list(found) == ["saved_for_good"]

@@ -26,7 +26,7 @@ def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
         "        if artifact.step == 200:\n"
         "            artifact, self._holders = self._owner.late\n"
     )
-    unfenced = "control/runs.py", "if not gang.is_live(artifact.generation):", "if False:"
+    unfenced = "control/runs/runs.py", "if not gang.is_live(artifact.generation):", "if False:"
 
     def until_loaded(trial):
         seen(trial, Loaded, lambda loaded: loaded.state and loaded.state.step == 200)

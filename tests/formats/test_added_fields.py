@@ -8,7 +8,7 @@ import pytest
 
 from drumline.backup.layout import Backup
 from drumline.backup.places import Folder
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.control.records.etcd.process import EtcdProcess
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.etcd.term import Head

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.protocol.backup_messages import RunDescription
 from drumline.protocol.types import Artifact
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.control.records.digests import Digests
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.etcd.term import Head

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.protocol.types import Artifact
 
 FIXTURE = Path(__file__).with_name("controller-records-1.bin")

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 
 FIXTURE = Path(__file__).with_name("job-ends-1.bin")
 RECORDS = [

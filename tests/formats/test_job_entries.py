@@ -4,9 +4,9 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.protocol.call_messages import GetCleanEnds, LoggedCall
-from drumline.runtime.job_log import JobLog
+from drumline.runtime.replay.job_log import JobLog
 from drumline.steps.progress import Progress, RunStep, Try
 
 FIXTURE = Path(__file__).with_name("job-entries-8.bin")

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.launch.locking import versions_in
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 import drumline as dl
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.training.checkpoints.format import RankState
 from drumline.training.checkpoints.packing import unpack
 from drumline.training.file_table import Note, Use

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.control.records.etcd.rejoin import Standing, can_follow
 from drumline.control.records.etcd.wal import LogEnd
 from drumline.launch.folder import ClusterFolder, Shape

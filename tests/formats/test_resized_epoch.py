@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control.schema import RunRecord
+from drumline.control.machine.schema import RunRecord
 from drumline.training.checkpoints.format import Position
 from drumline.training.loader.plan import ShuffleWindow
 from drumline.training.loader.resizing import share_in, sources

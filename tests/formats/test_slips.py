@@ -1,8 +1,8 @@
 """The names of slips and receipts, as each release leaves them in tables."""
 
-from drumline.data.io.receipts import receipt_at
-from drumline.data.io.slips import Slip, digest_of, slip_at
-from drumline.data.io.written_names import WriteId
+from drumline.data.files.receipts import receipt_at
+from drumline.data.files.slips import Slip, digest_of, slip_at
+from drumline.data.files.written_names import WriteId
 
 WRITE = WriteId("ab12", 1)
 OF_0_7 = {

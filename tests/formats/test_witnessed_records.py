@@ -4,7 +4,7 @@ from pathlib import Path
 
 import msgspec
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.node.folder import Allegiance, read_allegiance
 from drumline.protocol.control_messages import Witness
 

@@ -7,11 +7,11 @@ import sys
 
 import pytest
 
-from drumline import cgroups, linux
 from drumline.control.records.etcd.process import settings_for
 from drumline.control.records.interface import RecordsError
 from drumline.launch import hosts, sizes
 from drumline.launch.failures import LaunchError
+from drumline.system import cgroups, linux
 
 GIB = 2**30
 
@@ -88,7 +88,7 @@ def test_a_program_may_open_as_many_files_as_its_hard_limit_allows(cluster):
 def test_containers_on_one_kernel_are_one_machine():
     if subprocess.run(["unshare", "--uts", "true"]).returncode:
         pytest.skip("needs the right to make namespaces")
-    code = "import socket, drumline.linux as l; socket.sethostname('pod'); print(l.machine_name())"
+    code = "import socket, drumline.system.linux as l; socket.sethostname('pod'); print(l.machine_name())"
     inside = subprocess.check_output(["unshare", "--uts", sys.executable, "-c", code], text=True)
     assert inside.strip() == linux.machine_name()
 

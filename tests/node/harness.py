@@ -26,8 +26,8 @@ from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, connect, may_go_unread, serve
 from drumline.rpc.frames import ConnectionLostError, FencedError
 from drumline.rpc.pool import ConnectionPool
+from drumline.runtime.code.serialization import dumps, unpack
 from drumline.runtime.messages import Environment, Setup
-from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.messages import Define, Definition, Reported, RunCalls, TaskSpec
 from drumline.storage.artifact_client import digest_of
 

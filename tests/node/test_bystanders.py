@@ -8,8 +8,8 @@ import sys
 import psutil
 import pytest
 
-from drumline import linux
 from drumline.protocol.neighbours import end_processes_of
+from drumline.system import linux
 from tests.support.processes import is_running
 from tests.support.waiting import wait_for
 

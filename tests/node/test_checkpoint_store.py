@@ -8,7 +8,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from drumline.encryption import stored_size
 from drumline.errors import ClusterUnavailableError, DataLostError, Error, OutOfSpaceError
 from drumline.node import checkpoint_store as vault
 from drumline.protocol.control_messages import CopyLost, HeldCopy
@@ -35,6 +34,7 @@ from drumline.storage.artifact_client import (
     store_artifact,
 )
 from drumline.storage.object_client import Store
+from drumline.system.encryption import stored_size
 from drumline.training.checkpoints.offer import OfferedRecords
 from tests.node.harness import CALLER, KEY, artifact_of, until, with_rig
 

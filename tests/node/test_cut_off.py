@@ -7,8 +7,7 @@ from collections import Counter
 
 import pytest
 
-from drumline import linux
-from drumline.control.peers import Peers
+from drumline.control.nodes.peers import Peers
 from drumline.node.cut_off import SILENT_LOOKS, CutOffWatch
 from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import GetTimeWithLeader
@@ -16,6 +15,7 @@ from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Routes, serve
+from drumline.system import linux
 from tests.node.harness import KEY, until, with_rig
 
 

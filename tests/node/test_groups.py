@@ -6,9 +6,9 @@ import signal
 import pytest
 from msgspec.structs import replace
 
-from drumline import linux
 from drumline.launch.processes import occupied_groups
 from drumline.protocol.control_messages import Heard
+from drumline.system import linux
 from tests.node.harness import until, with_rig
 from tests.node.test_drivers import order_for
 from tests.support.machines import processes_of, signal_machines

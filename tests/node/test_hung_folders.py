@@ -8,8 +8,8 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from drumline.control import effects
 from drumline.control.config import ControllerConfig
+from drumline.control.machine import effects
 from drumline.control.server import ControllerServer
 from drumline.protocol import neighbours
 from drumline.protocol.control_messages import DriverEnded, Heartbeat

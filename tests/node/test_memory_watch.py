@@ -6,11 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from drumline import cgroups
 from drumline.node.config import NodeConfig
 from drumline.node.memory_watch import MemoryWatch, Use, choose_victim, slots_for
 from drumline.protocol.needs import Need
 from drumline.protocol.types import Caller, Lease, NodeInfo
+from drumline.system import cgroups
 from tests.faults.hosts import Hosts
 
 MARGIN = 100

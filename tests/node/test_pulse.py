@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from drumline.control.membership import HELD_UP_S, SILENCE_S
+from drumline.control.nodes.membership import HELD_UP_S, SILENCE_S
 from drumline.node import pulse
 from drumline.protocol.health_messages import StillAlive
 from drumline.protocol.neighbours import is_held_up

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from drumline.encryption import CHUNK_BYTES, ScratchFile
 from drumline.storage import spill_files
+from drumline.system.encryption import CHUNK_BYTES, ScratchFile
 
 DATA = random.Random(0).randbytes(3 * CHUNK_BYTES + 5)
 KEY = b"made up"

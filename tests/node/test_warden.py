@@ -10,7 +10,7 @@ from tests.support.seccomp import skip_without_file_guard
 
 UNDER_A_WARDEN = """
 import os, socket, subprocess, sys
-from drumline import linux, seccomp
+from drumline.system import linux, seccomp
 
 node, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
 subprocess.Popen([sys.executable, "-m", "drumline.node.warden", "0", "600"], stdin=theirs)
@@ -47,7 +47,7 @@ os._exit(0)  # An orderly end would close `node` first, and the warden would tak
 # The node ends before it has passed the link on.
 WITHOUT_A_WARDEN = """
 import socket, time
-from drumline import seccomp
+from drumline.system import seccomp
 
 link, nodes_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
 seccomp.hold_escapes(link)

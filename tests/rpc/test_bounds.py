@@ -2,9 +2,9 @@
 
 import socket
 
-from drumline.daemons import MAX_LOG_BYTES, allow_many_files, trim_log
 from drumline.rpc.idle import IdleSockets
 from drumline.storage.object_reader import ObjectReader
+from drumline.system.daemons import MAX_LOG_BYTES, allow_many_files, trim_log
 
 
 def test_an_idle_socket_whose_peer_has_gone_is_closed_though_nobody_asks_for_it():

@@ -330,14 +330,14 @@ def test_a_watched_module_is_stored_and_pickled_as_any_other(shared_cluster):
 def test_a_stored_call_follows_the_rule_in_another_process(shared_cluster):
     store = """
     import pathlib, drumline as dl, m
-    from drumline.runtime import stored
+    from drumline.runtime.code import stored
     m.load(2)
     pathlib.Path("call").write_bytes(stored.store([lambda: m.RATE, lambda: m.OPTIONS["rate"]], "a call"))
     """
     run(shared_cluster, store, m=SETTINGS + "__sent__ = ['RATE']")
     load = f"""{ATTEMPT}
     import pathlib
-    from drumline.runtime import stored
+    from drumline.runtime.code import stored
     for read in stored.load(pathlib.Path("call").read_bytes())[0]:
         print(attempt(read), on_a_worker(read))
     """

@@ -12,8 +12,8 @@ import drumline as dl
 from drumline.protocol.control_messages import NODE_RETURN_S
 from drumline.rpc import retry
 from drumline.rpc.frames import ConnectionLostError
-from drumline.runtime.local_store import LocalStore
-from drumline.runtime.serialization import pack
+from drumline.runtime.code.serialization import pack
+from drumline.runtime.session.local_store import LocalStore
 from drumline.runtime.tasks.messages import Definition, Stored, TaskSpec, Value
 from drumline.runtime.tasks.references import MAX_REBUILDS, ReferenceTable, TaskRecord, Waiter
 from tests.support.waiting import wait_for

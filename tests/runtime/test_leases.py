@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 from drumline.protocol.control_messages import LeasesChanged
 from drumline.protocol.types import Caller, Lease
-from drumline.runtime.leases import LeasePool
+from drumline.runtime.leases.leases import LeasePool
 
 
 def test_a_lease_that_one_leader_ended_and_the_next_adopted_is_stopped_and_not_granted_again():

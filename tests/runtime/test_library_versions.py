@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from drumline.runtime.ownership import installed_build, installed_version, library_name
+from drumline.runtime.code.ownership import installed_build, installed_version, library_name
 
 
 @pytest.fixture

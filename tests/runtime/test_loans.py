@@ -1,7 +1,7 @@
 import time
 
 import drumline as dl
-from drumline.runtime.loans import Loans
+from drumline.runtime.leases.loans import Loans
 
 
 def test_a_lease_stays_lent_until_its_last_wait_ends():

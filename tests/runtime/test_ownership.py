@@ -4,8 +4,8 @@ import types
 
 import pytest
 
-from drumline.runtime.modules import ModuleLibrary
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.modules import ModuleLibrary
+from drumline.runtime.code.ownership import is_users
 
 
 @pytest.fixture

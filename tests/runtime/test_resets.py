@@ -473,7 +473,7 @@ def test_a_groups_actor_outlasts_a_reset_while_it_starts(shared_cluster, moment)
 
 
 LOSES_OUTPUT = """
-    from drumline.runtime.worker_links import WorkerLinks
+    from drumline.runtime.leases.worker_links import WorkerLinks
 
     def lose_until_reset(self, link, output):
         if was_reset.is_set():

@@ -66,7 +66,7 @@ def test_a_task_waits_for_the_only_node_that_is_large_enough_until_it_is_removed
 def test_a_waiting_gang_says_whether_anything_else_in_its_job_runs(shared_cluster):
     program = """
     import asyncio, threading, drumline as dl
-    from drumline.runtime.groups import _is_all_that_runs
+    from drumline.runtime.leases.groups import _is_all_that_runs
     session, done = dl.connect(), threading.Event()
     print(_is_all_that_runs(session))
     (thread := threading.Thread(target=lambda: done.wait())).start()

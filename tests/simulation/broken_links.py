@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.protocol import control_messages as messages
 from drumline.rpc.frames import FencedError
-from drumline.runtime.groups import admission
+from drumline.runtime.leases.groups import admission
 from drumline.runtime.nodes.health import NodeHealth
 from drumline.training.failures import GenerationLostError, Restarts
 from tests.simulation.cluster import Cluster

@@ -2,8 +2,8 @@
 
 from collections import Counter, defaultdict
 
-from drumline.control import schema
-from drumline.control.effects import Notify, Order, Reply
+from drumline.control.machine import schema
+from drumline.control.machine.effects import Notify, Order, Reply
 from drumline.protocol import control_messages as messages
 from drumline.protocol.node_messages import Assign
 from tests.simulation.world import Violation

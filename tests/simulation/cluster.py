@@ -1,6 +1,6 @@
 """One seed: a small cluster and its jobs, a spell of faults, and then calm in which all must finish."""
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.protocol.control_messages import CancelJob, FindCheckpoint
 from drumline.protocol.types import NodeInfo
 from tests.simulation.checkers import Checkers

@@ -1,7 +1,7 @@
 """The production controller on a simulated disk, and the clients' way of finding it."""
 
-from drumline.control.controller import MAX_TICK_S, Controller
-from drumline.control.effects import (
+from drumline.control.machine.controller import MAX_TICK_S, Controller
+from drumline.control.machine.effects import (
     Answered,
     Disconnected,
     EndProcesses,

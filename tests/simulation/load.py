@@ -7,7 +7,7 @@ import random
 import statistics
 import time
 
-from drumline.control.controller import TICK_S
+from drumline.control.machine.controller import TICK_S
 from tests.control.harness import Bench
 
 JOBS, GANGS_EACH = 20, 3

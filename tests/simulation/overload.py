@@ -7,7 +7,7 @@ import itertools
 from collections import Counter
 from dataclasses import dataclass
 
-from drumline.control.membership import SILENCE_S
+from drumline.control.nodes.membership import SILENCE_S
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.node.store import lanes

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
 from drumline.protocol.call_messages import NoteCall

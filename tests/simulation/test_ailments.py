@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.membership import Membership
+from drumline.control.nodes.membership import Membership
 from tests.simulation.ailing_cluster import AilingCluster
 from tests.simulation.world import Violation
 

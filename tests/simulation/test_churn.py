@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.control.copies import Copies
+from drumline.control.runs.copies import Copies
 from tests.simulation.cluster import Cluster
 from tests.simulation.nodes import NodeDisk
 from tests.simulation.test_lost_zone import LostZoneCluster

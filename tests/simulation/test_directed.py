@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.protocol.control_messages import FindCheckpoint
 from tests.simulation.cluster import Cluster
 from tests.simulation.programs import Workload

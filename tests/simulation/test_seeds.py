@@ -2,14 +2,15 @@
 
 import pytest
 
-from drumline.control import controller, membership
-from drumline.control.copies import Copies
-from drumline.control.generations import Generations
-from drumline.control.jobs import Jobs
-from drumline.control.moves import Moves
-from drumline.control.node_service import NodeService
-from drumline.control.outbox import Outbox
-from drumline.control.runs import Runs
+from drumline.control.jobs.jobs import Jobs
+from drumline.control.machine import controller
+from drumline.control.machine.outbox import Outbox
+from drumline.control.nodes import membership
+from drumline.control.nodes.node_service import NodeService
+from drumline.control.runs.copies import Copies
+from drumline.control.runs.generations import Generations
+from drumline.control.runs.moves import Moves
+from drumline.control.runs.runs import Runs
 from drumline.control.scheduling import gang_queue, measurements, placement
 from drumline.control.scheduling.pools import Pools
 from drumline.data.scheduler import scheduler

@@ -2,9 +2,9 @@
 
 import pytest
 
-from drumline.control.runs import Runs
+from drumline.control.machine.schema import JobRecord
+from drumline.control.runs.runs import Runs
 from drumline.control.scheduling.preemption import Preemption
-from drumline.control.schema import JobRecord
 from tests.simulation.shared_cluster import SharedCluster
 from tests.simulation.world import Violation
 

@@ -36,11 +36,11 @@ def die_at(holder, method, is_it=lambda *_: True, after=False, meanwhile=lambda:
     setattr(holder, method, wrapped)
 
 def die_at_entry(kind, **more):
-    from drumline.runtime.job_log import JobLog
+    from drumline.runtime.replay.job_log import JobLog
     die_at(JobLog, "add", lambda added, *_: added == kind, **more)
 
 def die_at_verdict():
-    from drumline.data.io.staging import Staging
+    from drumline.data.write.staging import Staging
     die_at(Staging, "_decide", after=True)
 
 def die_at_checkpoint(**more):

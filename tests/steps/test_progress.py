@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.runtime.job_log import Entry
+from drumline.runtime.replay.job_log import Entry
 from drumline.steps.progress import (
     CutOff,
     End,

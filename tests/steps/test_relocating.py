@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from drumline.runtime.relocating import relocated
+from drumline.runtime.code.relocating import relocated
 
 OLD, NEW = "/disk/n0/scratch/j1/program.1", "/another/disk/scratch/j7/program.12"
 

@@ -7,7 +7,7 @@ import sqlite3
 import pytest
 
 from drumline.errors import ResumeError
-from drumline.runtime import stored
+from drumline.runtime.code import stored
 from tests.steps.night import Night
 from tests.support.waiting import wait_for
 

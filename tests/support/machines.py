@@ -9,7 +9,7 @@ import psutil
 # For `sitecustomize.py`.
 EACH_NODE_A_MACHINE = """
 import os
-from drumline import linux
+from drumline.system import linux
 linux.machine_name = lambda: str(os.getsid(0))
 """
 # The same. It computes for longer than the leader bears silence, and than the node's warden does.

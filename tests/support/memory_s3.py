@@ -12,7 +12,7 @@ from datetime import UTC, datetime
 
 from botocore.exceptions import ClientError
 
-from drumline.data.io import s3_client
+from drumline.s3 import client as s3_client
 
 MODIFIED = datetime(2027, 1, 1, tzinfo=UTC)  # Of every object, as if all were written within one second.
 

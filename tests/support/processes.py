@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 
 from drumline.launch.processes import occupied_groups
-from drumline.linux import stat_of
+from drumline.system.linux import stat_of
 from tests.support.machines import signal_machines
 from tests.support.waiting import PATIENCE_S, wait_for
 

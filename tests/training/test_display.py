@@ -2,7 +2,7 @@ import io
 import sys
 
 from drumline.protocol.status_messages import GangProgress, MemberStatus, Progress, StageProgress
-from drumline.runtime.display import ProgressDisplay
+from drumline.runtime.session.display import ProgressDisplay
 
 
 def play(progress, seconds, change=lambda: None):

@@ -24,7 +24,7 @@ import numpy as np
 import polars as pl
 import pytest
 
-from drumline.runtime.serialization import dumps
+from drumline.runtime.code.serialization import dumps
 from drumline.training.checkpoints.packing import pack, unpack
 from drumline.training.member.carried import arrays
 from drumline.training.member.carried.baseline import Baseline

@@ -9,15 +9,15 @@ import sys
 
 import pytest
 
-from drumline import libc_shim
 from drumline.rpc.idle import is_readable
+from drumline.system import libc_shim
 from drumline.training.guard_orders import LET_APPEND, LIFT
 from tests.support.seccomp import skip_without_file_guard
 
 PROGRAM = """
 import ctypes, os, pathlib, shutil, socket, sys, tempfile
 import polars as pl
-from drumline import linux
+from drumline.system import linux
 from drumline.runtime.watch import supervisor
 from drumline.training.member.replicas.file_guard import FileGuard
 
@@ -195,7 +195,7 @@ def guarded(folder, *program):
 
 AFTER_THE_SWITCH = """
 import concurrent.futures, gc, os, pathlib, socket, subprocess
-from drumline import linux
+from drumline.system import linux
 from drumline.runtime.watch import supervisor
 from drumline.training.member.replicas.file_guard import FileGuard
 

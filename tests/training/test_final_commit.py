@@ -27,7 +27,7 @@ def test_nor_do_they_wait_for_a_member_that_is_paused_just_then(make_cluster):
     c = make_cluster(nodes=3, slots=1)
     run = c.start("""
         import os, time, drumline as dl
-        from drumline.runtime.worker_links import WorkerLinks
+        from drumline.runtime.leases.worker_links import WorkerLinks
 
         def await_file(name):
             print("awaits", name, flush=True)

@@ -16,7 +16,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline import linux
+from drumline.system import linux
 from drumline.training.collectives.waiting import Waiting
 from drumline.training.driver import generation
 from drumline.training.member.map_reduce import helpers

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from drumline.linux import stat_of
+from drumline.system.linux import stat_of
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.waiting import wait_for
 
@@ -41,7 +41,7 @@ print(json.dumps(result.values))
 """
 HOLDER = """
 import sys
-from drumline.linux import boot_s
+from drumline.system.linux import boot_s
 from drumline.training.member.replicas.lease import FileLease
 
 lease = FileLease(1, [int(sys.argv[1])])

@@ -9,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from drumline import libc_shim, seccomp
+from drumline.system import libc_shim, seccomp
 from tests.support.machines import EACH_NODE_A_MACHINE
 from tests.training.restarting import PRELUDE
 
@@ -158,7 +158,7 @@ def test_a_static_child_that_sets_a_handler_runs_under_yama(monkeypatch):
 
 AS_YAMA = """
 import os, select, socket, subprocess
-from drumline import seccomp
+from drumline.system import seccomp
 
 ours, theirs = socket.socketpair()
 if not (supervisor := os.fork()):

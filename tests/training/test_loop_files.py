@@ -18,7 +18,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline import seccomp
+from drumline.system import seccomp
 from drumline.training.driver.file_notes import FileNotes
 from drumline.training.member.files.judge import Judge
 from tests.support.seccomp import WITHOUT_SECCOMP

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import astuple
 
-from drumline.control.status import slowest_rank
+from drumline.control.machine.status import slowest_rank
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, MemberStatus
 from drumline.training.driver.recorder import Speedometer

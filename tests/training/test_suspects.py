@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from drumline.linux import CoreWaits
+from drumline.system.linux import CoreWaits
 from drumline.training.driver.replicas.choosing import Times, Watch
 from tests.support.waiting import wait_for
 
@@ -70,7 +70,7 @@ def test_members_waits_for_a_core_reach_the_driver_which_names_their_node(make_c
     c.start("""
         import os, time, numpy as np, drumline as dl
         def fit(gang):
-            from drumline.linux import CoreWaits
+            from drumline.system.linux import CoreWaits
             CoreWaits.take_s = lambda _: 100.0 * os.path.exists(dl.runtime.context.current_worker().node.id)
             for epoch in gang.epochs(1000):
                 for batch in epoch.batches(1):

@@ -8,8 +8,8 @@ import uvloop
 
 from drumline.backup.agent import Agent
 from drumline.control.config import ControllerConfig
-from drumline.daemons import call_on_stop, start_logging
-from drumline.linux import name_process
+from drumline.system.daemons import call_on_stop, start_logging
+from drumline.system.linux import name_process
 
 
 async def serve(config: ControllerConfig) -> None:

@@ -9,7 +9,6 @@ from typing import TypeVar, TypeVarTuple
 
 import msgspec
 
-from drumline import encryption
 from drumline.backup.job_logs import LogFiles
 from drumline.backup.layout import PACK_BYTES, VERSION, Backup, DamagedCopyError, StoredRun, new_folder
 from drumline.backup.places import Place, place_at
@@ -32,6 +31,7 @@ from drumline.storage.artifact_client import (
     store_artifact,
     store_volumes,
 )
+from drumline.system import encryption
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

@@ -8,12 +8,10 @@ import msgspec
 from cryptography.fernet import Fernet, InvalidToken, MultiFernet
 from msgspec.structs import replace
 
-from drumline import encryption
 from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
 from drumline.backup.series import SeriesFiles
-from drumline.control.schema import CallRecord
-from drumline.encryption import OLD_TOKEN_VARIABLE
+from drumline.control.machine.schema import CallRecord
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
     ABANDONED,
@@ -30,6 +28,8 @@ from drumline.protocol.job_log_messages import (
     WriteLog,
     log_secret,
 )
+from drumline.system import encryption
+from drumline.system.encryption import OLD_TOKEN_VARIABLE
 
 
 class LogFiles:

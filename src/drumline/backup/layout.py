@@ -14,11 +14,11 @@ from msgspec import Struct
 
 from drumline.backup.places import Place
 from drumline.backup.seal import FORMAT_MARK, Seal
-from drumline.durable import Versioned
-from drumline.encryption import SEAL_BYTES
 from drumline.errors import DataLostError, Error
 from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, RunCopy, RunDescription, RunVersion
 from drumline.storage.artifact_client import digest_of
+from drumline.system.durable import Versioned
+from drumline.system.encryption import SEAL_BYTES
 
 VERSION = 2
 PACK_BYTES = 16 * 2**20

@@ -5,8 +5,8 @@ import os
 from pathlib import Path
 from typing import Protocol
 
-from drumline.data.io.s3_client import SCHEME, S3Client
-from drumline.durable import make_folder, replace_file
+from drumline.s3.client import SCHEME, S3Client
+from drumline.system.durable import make_folder, replace_file
 
 
 class Place(Protocol):

@@ -4,9 +4,9 @@ import contextlib
 import re
 from collections.abc import Callable, Sequence
 
-from drumline import encryption
 from drumline.backup.places import Place
 from drumline.errors import Error
+from drumline.system import encryption
 
 RECOVERY_VARIABLE = "DRUMLINE_RECOVERY_KEY"
 RECOVERY_KEY = re.compile(rb"recovery-[0-9a-f]{64}")

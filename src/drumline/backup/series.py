@@ -2,10 +2,10 @@
 
 import re
 
-from drumline import encryption
 from drumline.backup.layout import Backup
 from drumline.backup.places import Place
 from drumline.protocol.job_log_messages import SeriesPlace
+from drumline.system import encryption
 
 _ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
 

@@ -13,7 +13,6 @@ from drumline.cli.common import Dir, Json, ask, endpoint_of
 from drumline.cli.exports import WRITERS, State
 from drumline.cli.output import print_json, print_table, printable
 from drumline.cli.status import holders_of
-from drumline.durable import sync
 from drumline.errors import Error
 from drumline.launch.discovery import known_tokens
 from drumline.launch.folder import ClusterFolder
@@ -21,6 +20,7 @@ from drumline.protocol.backup_messages import AwaitRemoval, RestoreRun
 from drumline.protocol.control_messages import DeleteCheckpoint
 from drumline.protocol.status_messages import GangStatus, GetStatus
 from drumline.storage.artifact_files import identify
+from drumline.system.durable import sync
 
 Name = Annotated[str, Argument(metavar="NAME", help="A run's name, or its id.")]
 File = Annotated[Path, Argument(metavar="FILE", help="Ends in .npz, .pt or .pkl, which picks the format.")]

@@ -12,7 +12,7 @@ from drumline.cli.status import last_values, state_of
 from drumline.errors import Error
 from drumline.protocol.metric_history import for_json
 from drumline.protocol.status_messages import GangStatus, GetMetrics, GetStatus
-from drumline.runtime.display import duration, epoch_of, figure
+from drumline.runtime.session.display import duration, epoch_of, figure
 
 
 def runs(json: Json = False, dir: Dir = None) -> None:

@@ -20,7 +20,7 @@ from drumline.protocol.status_messages import (
     Status,
     StepTimes,
 )
-from drumline.runtime.display import duration, epoch_of, figure
+from drumline.runtime.session.display import duration, epoch_of, figure
 
 MAX_ROWS = 32
 RECENT_ENDED = 5

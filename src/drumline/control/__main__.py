@@ -15,9 +15,7 @@ import uvloop
 from drumline.control.config import ControllerConfig
 from drumline.control.records import open_records
 from drumline.control.server import ControllerServer
-from drumline.daemons import allow_many_files, call_on_stop, start_logging, tend_log
 from drumline.errors import Error
-from drumline.linux import name_process
 from drumline.protocol.backup_messages import SyncBackup
 from drumline.protocol.control_messages import NotLeaderError
 from drumline.protocol.leader_link import LeaderLink
@@ -26,6 +24,8 @@ from drumline.rpc.connection import serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
+from drumline.system.daemons import allow_many_files, call_on_stop, start_logging, tend_log
+from drumline.system.linux import name_process
 
 log = logging.getLogger("drumline.control")
 

@@ -18,11 +18,10 @@ from weakref import WeakKeyDictionary
 import msgspec
 from msgspec.structs import replace
 
-from drumline import encryption, linux
-from drumline.control import effects
 from drumline.control.config import ControllerConfig
-from drumline.control.controller import TICK_S, Controller
-from drumline.control.effects import Input, Refuse, Reply, Write
+from drumline.control.machine import effects
+from drumline.control.machine.controller import TICK_S, Controller
+from drumline.control.machine.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.control.records.sealed import opened, sealed
 from drumline.errors import ClusterUnavailableError
@@ -45,6 +44,7 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import Request
 from drumline.rpc.sockets import refuses, split_address
+from drumline.system import encryption, linux
 
 log = logging.getLogger(__name__)
 

@@ -24,7 +24,7 @@ from drumline.data.planner.shuffles import ShufflePlanner
 from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream", "version_of"]
 

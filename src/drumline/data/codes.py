@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 import polars as pl
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.parquet import footer_entries
+from drumline.data.files.files import FileSource
+from drumline.data.formats.parquet.reader import footer_entries
 from drumline.data.logical.digests import Digester, set_variables_in
 from drumline.data.logical.fingerprint import calls_function, settings_of
 from drumline.data.logical.lowered import Materialized

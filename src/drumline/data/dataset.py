@@ -22,7 +22,7 @@ from polars._typing import (
 
 from drumline.data import actions as engine
 from drumline.data import advice, summary
-from drumline.data.io.named_partitions import NamedPartitions, Partitions
+from drumline.data.files.named_partitions import NamedPartitions, Partitions
 from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import parse_expressions, plan_errors

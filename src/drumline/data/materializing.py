@@ -19,7 +19,7 @@ from drumline.data.planner.query import Query, open_query, version_of
 from drumline.data.planner.record import QueryRecord
 from drumline.data.scheduler.stores import prefix_of_attempt
 from drumline.protocol.store_messages import Keep
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 
 @dataclass(eq=False)

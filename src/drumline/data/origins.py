@@ -4,12 +4,12 @@ import contextlib
 import sys
 from pathlib import Path
 
-from drumline.data.io.files import FileSource
+from drumline.data.files.files import FileSource
 from drumline.data.logical.digests import Digester, set_variables_in
 from drumline.data.logical.fingerprint import calls_functions, settings_of
 from drumline.data.logical.pinning import Pinned
 from drumline.data.logical.plan import Scan, walk
-from drumline.runtime.ownership import installed_releases, is_users
+from drumline.runtime.code.ownership import installed_releases, is_users
 
 CHOICE = "origin"  # Its name in a block stream's record.
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import ParamSpec
 
 from drumline.data.dataset import Dataset
-from drumline.data.io.files import FileSource
+from drumline.data.files.files import FileSource
 from drumline.data.logical.plan import Scan, walk
 
 P = ParamSpec("P")

@@ -10,11 +10,11 @@ from drumline.data.logical.plan import Plan
 from drumline.data.materializing import materialize_pinned, new_prefix
 from drumline.data.stored_plans import StoredPlan, keep, versions_of
 from drumline.errors import Error
-from drumline.runtime import stored
-from drumline.runtime.connecting import current_session
+from drumline.runtime.code import stored
 from drumline.runtime.context import in_worker
-from drumline.runtime.deeds import Deed, Siblings
-from drumline.runtime.job_log import job_log
+from drumline.runtime.replay.deeds import Deed, Siblings
+from drumline.runtime.replay.job_log import job_log
+from drumline.runtime.session.connecting import current_session
 
 
 class JobsRows(Dataset):

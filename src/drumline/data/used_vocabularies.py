@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
-from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.session.session_calls import call_in_session
 from drumline.storage.artifact_client import digest_of
 
 

@@ -11,9 +11,9 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from drumline.durable import Versioned, make_folder, replace_file
-from drumline.encryption import KEPT_TOKEN_VARIABLE, old_tokens, tokens_in
 from drumline.launch.failures import LaunchError
+from drumline.system.durable import Versioned, make_folder, replace_file
+from drumline.system.encryption import KEPT_TOKEN_VARIABLE, old_tokens, tokens_in
 
 FORMAT_VERSION = 1
 DEFAULT_DIR = "~/.drumline"

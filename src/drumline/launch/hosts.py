@@ -9,10 +9,8 @@ from typing import NoReturn
 
 import msgspec
 
-from drumline import linux, seccomp
 from drumline.control.config import ControllerConfig
 from drumline.control.records.interface import ControllerPeer, find_etcd
-from drumline.durable import replace_file
 from drumline.launch import sizes
 from drumline.launch.discovery import given_token, parse_addresses
 from drumline.launch.failures import LaunchError
@@ -20,6 +18,8 @@ from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing, daemon_command, daemon_environment
 from drumline.node.config import NodeConfig
 from drumline.rpc.sockets import own_host_towards, split_address
+from drumline.system import linux, seccomp
+from drumline.system.durable import replace_file
 
 EVERY_INTERFACE = "0.0.0.0"
 

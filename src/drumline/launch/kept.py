@@ -13,9 +13,9 @@ from pathlib import Path
 
 import xxhash
 
-from drumline.durable import make_folder, replace_file, sync
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import DEFAULT_DIR, ClusterFolder
+from drumline.system.durable import make_folder, replace_file, sync
 
 NAMES = "names"  # A file for each name, with the rank at which a call to train with it last began or ended.
 PROGRAM_LOCK, SWEEPER_LOCK = "program.lock", "sweeper.lock"

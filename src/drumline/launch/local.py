@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from drumline.control.config import ControllerConfig
 from drumline.control.records.interface import ControllerPeer, find_etcd
-from drumline.durable import sync
 from drumline.launch import ports, processes, sizes
 from drumline.launch.discovery import Endpoint
 from drumline.launch.failures import LaunchError
@@ -23,6 +22,7 @@ from drumline.launch.processes import Daemon
 from drumline.launch.readiness import wait_until_ready
 from drumline.node.config import NodeConfig
 from drumline.rpc.handshake import UNENCRYPTED_PREFIX
+from drumline.system.durable import sync
 
 SHORTEST_TOKEN = 16
 CONTROLLER_COUNTS = (1, 3)

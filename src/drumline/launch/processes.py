@@ -12,8 +12,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from drumline.launch.failures import LaunchError
-from drumline.linux import ProcessStat, boot_id, stat_of
 from drumline.rpc.retry import attempts
+from drumline.system.linux import ProcessStat, boot_id, stat_of
 
 GRACE_S = 5.0
 KILL_TIMEOUT_S = 60.0

@@ -1,8 +1,8 @@
 """How large a cluster on this host is, unless the user says."""
 
-from drumline.cgroups import usable_cores, usable_memory_bytes
 from drumline.launch.failures import LaunchError
 from drumline.protocol.needs import bytes_in
+from drumline.system.cgroups import usable_cores, usable_memory_bytes
 
 MIN_STORE_BYTES = 16 * 2**20
 MAX_DEFAULT_STORE_BYTES = 32 * 2**30

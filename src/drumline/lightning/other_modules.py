@@ -9,7 +9,7 @@ from typing import Any
 import lightning.pytorch as pl
 
 from drumline.errors import GangFailedError
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 
 NOT_FOR_THE_USER = ("lightning.pytorch.callbacks.", "drumline.")
 

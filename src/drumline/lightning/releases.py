@@ -2,7 +2,7 @@
 
 import lightning
 
-from drumline.runtime.releases import require_release
+from drumline.runtime.libraries.releases import require_release
 
 SUPPORTED = ">=2.6.6,<2.7"  # As the `lightning` extra has it.
 

@@ -20,7 +20,6 @@ from pathlib import Path
 
 import xxhash
 
-from drumline import encryption
 from drumline.errors import DataLostError, Error, OutOfSpaceError
 from drumline.node.disk import CountedWork
 from drumline.node.repair import COPY_SILENCE_S, Repair
@@ -42,6 +41,7 @@ from drumline.rpc.retry import every
 from drumline.storage import artifact_files as files
 from drumline.storage.artifact_client import CHUNK_BYTES
 from drumline.storage.artifact_files import ArtifactLayout, ArtifactManifest, PartExtent
+from drumline.system import encryption
 
 log = logging.getLogger(__name__)
 

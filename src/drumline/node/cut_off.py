@@ -6,7 +6,6 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from drumline import linux
 from drumline.errors import Error
 from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import REJOINED_BY_S, GetTimeWithLeader
@@ -15,6 +14,7 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import connect
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
+from drumline.system import linux
 
 LOOK_S, SILENT_LOOKS = 0.25, 8  # They are counted, not timed: while the whole node is paused there are none.
 

@@ -7,8 +7,6 @@ import time
 
 import msgspec
 
-from drumline import linux
-from drumline.cgroups import usable_cores
 from drumline.node import disk
 from drumline.node.ailments import Checkup
 from drumline.node.attempts import Attempts
@@ -68,6 +66,8 @@ from drumline.rpc.connection import Connection, Routes, serve
 from drumline.rpc.pool import ConnectionPool
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import own_host_towards
+from drumline.system import linux
+from drumline.system.cgroups import usable_cores
 
 log = logging.getLogger(__name__)
 

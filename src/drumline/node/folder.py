@@ -13,13 +13,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from drumline.durable import make_folder, replace_file
 from drumline.errors import Error
 from drumline.node import disk
 from drumline.node.programs import program_files
 from drumline.protocol.control_messages import Heard, Leader, Witness
 from drumline.storage.artifact_client import digest_of
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
+from drumline.system.durable import make_folder, replace_file
 
 log = logging.getLogger(__name__)
 

@@ -8,13 +8,13 @@ from collections.abc import Collection
 
 import msgspec
 
-from drumline import libc_shim, linux
 from drumline.node.environment import path_for, worker_environment
 from drumline.node.processes import Process, Processes
 from drumline.node.warm_parent import MAX_MESSAGE_BYTES, Fork, Forked, Preloading
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import PLAIN, Preload, WorkerSite
 from drumline.rpc.background import BackgroundTasks
+from drumline.system import libc_shim, linux
 
 IDLE_PARENT_S = 10.0
 LOOK_S, STILL_LOOKS = 1.0, 30

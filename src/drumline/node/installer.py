@@ -10,10 +10,10 @@ from pathlib import Path
 
 from uv import find_uv_bin
 
-from drumline.durable import replace_file, sync
 from drumline.node.interpreters import CODE, LOCK_FILE, SIZE_FILE
 from drumline.protocol.build import BUILD
 from drumline.protocol.versions import installed_versions
+from drumline.system.durable import replace_file, sync
 
 SYNC_THREADS = 32
 

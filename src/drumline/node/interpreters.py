@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 
-from drumline import linux
 from drumline.errors import InputError
 from drumline.node import disk
 from drumline.node.processes import Processes
@@ -21,6 +20,7 @@ from drumline.protocol.libraries import Build, FindBuilds, UseLibraries
 from drumline.protocol.types import Caller, Libraries
 from drumline.rpc.background import BackgroundTasks
 from drumline.storage.artifact_client import digest_of
+from drumline.system import linux
 
 UNUSED_KEPT, UNUSED_BYTES_KEPT = 8, 20 * 2**30
 KEPT_WARM = 2
@@ -28,7 +28,7 @@ LONGEST_BUILD_S = 1800.0
 MESSAGE_BYTES = 4000
 LOCK_FILE, SIZE_FILE = "pylock.toml", "size"  # The second is written last, and touched at each use.
 CODE = "Drumline's code"
-_INSTALLER, _BUILD_FINDER = "drumline.node.installer", "drumline.runtime.build_finder"
+_INSTALLER, _BUILD_FINDER = "drumline.node.installer", "drumline.runtime.code.build_finder"
 
 
 class Interpreters:

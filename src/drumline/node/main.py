@@ -11,14 +11,14 @@ from typing import NoReturn
 import msgspec
 import uvloop
 
-from drumline import linux
-from drumline.daemons import allow_many_files, call_on_stop, start_logging, tend_log
 from drumline.errors import Error
 from drumline.node import disk
 from drumline.node.config import NodeConfig
 from drumline.node.daemon import NodeDaemon
 from drumline.node.folder import NodeFolder
 from drumline.protocol.neighbours import mark_as_node
+from drumline.system import linux
+from drumline.system.daemons import allow_many_files, call_on_stop, start_logging, tend_log
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,6 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
-from drumline import linux
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.node.folder import NodeFolder
 from drumline.node.pulse import Pulse
@@ -21,6 +20,7 @@ from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import ConnectionLostError, FencedError, R, Request
 from drumline.rpc.retry import attempts_async
+from drumline.system import linux
 
 log = logging.getLogger(__name__)
 

@@ -6,12 +6,12 @@ import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from drumline import cgroups, linux
 from drumline.node.config import NodeConfig
 from drumline.node.processes import Process
 from drumline.node.store.memory import ArenaMemory
 from drumline.protocol.node_messages import Overuse
 from drumline.protocol.types import Lease
+from drumline.system import cgroups, linux
 
 MARGIN_SHARE, LEAST_MARGIN_BYTES, MOST_MARGIN_BYTES = 0.05, 128 * 2**20, 2**30
 NODE_BYTES = 128 * 2**20  # Its own process, its warden and its warm parents.

@@ -5,8 +5,8 @@ import resource
 import time
 from collections.abc import Callable, Iterable
 
-from drumline import linux
-from drumline.ties import Ties
+from drumline.system import linux
+from drumline.system.ties import Ties
 
 SEARCH_INTERVAL_S = 0.5
 

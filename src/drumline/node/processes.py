@@ -8,8 +8,8 @@ import subprocess
 import sys
 from typing import Any, NamedTuple
 
-from drumline import linux
 from drumline.protocol.node_messages import EndCause, Overuse
+from drumline.system import linux
 
 STOP_CHECK_INTERVAL_S = 0.25
 STOP_CHECKS_BEFORE_KILL = 3

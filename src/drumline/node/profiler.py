@@ -7,13 +7,13 @@ import shutil
 import sys
 from collections.abc import Callable
 
-from drumline import linux
 from drumline.errors import Error
 from drumline.node.processes import Process, Processes
 from drumline.node.programs.drivers import Drivers
 from drumline.node.workers import Workers
 from drumline.protocol.insight_messages import PROFILER_WAIT_S, NoteStacks, Profile, TakeStacks
 from drumline.protocol.types import Caller
+from drumline.system import linux
 
 DUMP_TRIES = 5  # A stack may change while it is read.
 NOTED_CHARACTERS = 6000

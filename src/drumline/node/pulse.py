@@ -8,11 +8,11 @@ import threading
 import time
 from collections.abc import Callable
 
-from drumline import linux
 from drumline.errors import Error
 from drumline.protocol.health_messages import StillAlive
 from drumline.protocol.leader_link import PING_INTERVAL_S, PING_TIMEOUT_S
 from drumline.rpc.idle import IdleSockets
+from drumline.system import linux
 
 log = logging.getLogger(__name__)
 

@@ -7,10 +7,10 @@ import itertools
 import os
 import time
 
-from drumline import linux
 from drumline.protocol.control_messages import SpeedSample, TakeSpeedSample
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.sockets import least_round_trip_s, new_socket, split_address
+from drumline.system import linux
 
 OWN_THREADS = 2  # Besides the workers': this one, and one at work on the network or the disk.
 DIALS = 3

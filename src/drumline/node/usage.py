@@ -6,10 +6,10 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from drumline import linux
 from drumline.node import disk
 from drumline.node.processes import Process
 from drumline.protocol.types import Lease
+from drumline.system import linux
 
 INTERVAL_S = 5.0
 

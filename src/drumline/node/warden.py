@@ -11,9 +11,9 @@ import socket
 import sys
 import threading
 
-from drumline import linux, seccomp
 from drumline.node import offspring
-from drumline.ties import Ties
+from drumline.system import linux, seccomp
+from drumline.system.ties import Ties
 
 MAX_MESSAGE_BYTES = 64
 

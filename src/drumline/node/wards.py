@@ -8,10 +8,10 @@ import sys
 import threading
 from collections.abc import Callable, Sequence
 
-from drumline import linux
 from drumline.node.processes import Process, Processes
 from drumline.node.warden import MAX_MESSAGE_BYTES
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, WARD_RENEWAL_S
+from drumline.system import linux
 
 IDLE_WARDEN_S = 10.0
 DOUBT_S = 2.5  # With less of its lease left, a node may have been silent for long enough to be declared dead.

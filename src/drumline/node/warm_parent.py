@@ -15,10 +15,10 @@ from typing import NoReturn
 import msgspec
 from msgspec import Struct
 
-from drumline import linux, seccomp
 from drumline.protocol.node_messages import WorkerInfo
 from drumline.protocol.types import WorkerSite
 from drumline.rpc.auth import Gate
+from drumline.system import linux, seccomp
 
 # By name, because these lie above the node: only this process may load them. None may run a Polars query on
 # import, since a fork after the first query hangs.
@@ -36,10 +36,10 @@ AHEAD_MODULES = (
     "drumline.data.operators.key_sets",
     "drumline.data.operators.skewed_joins",
     "drumline.data.operators.sorting",
-    "drumline.data.io.csv",
-    "drumline.data.io.memory",
-    "drumline.data.io.ndjson",
-    "drumline.data.io.parquet",
+    "drumline.data.formats.csv.reader",
+    "drumline.data.sources.memory",
+    "drumline.data.formats.json.reader",
+    "drumline.data.formats.parquet.reader",
     "drumline.training.member.actor",
     "drumline.data.block_stream",
     "numpy.ma",

@@ -6,7 +6,7 @@ import signal
 import time
 from pathlib import Path
 
-from drumline import linux
+from drumline.system import linux
 
 TOO_LATE_S = 2.0  # The node may have rejoined since, and have new workers.
 

@@ -9,10 +9,10 @@ from collections.abc import Collection, Iterator
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import GetRun
-from drumline.runtime.connecting import current_session
 from drumline.runtime.context import is_submitted
-from drumline.runtime.deeds import RAISED_BY, Deed, deeds_since
-from drumline.runtime.job_log import job_log
+from drumline.runtime.replay.deeds import RAISED_BY, Deed, deeds_since
+from drumline.runtime.replay.job_log import job_log
+from drumline.runtime.session.connecting import current_session
 from drumline.steps import making
 from drumline.steps.progress import redo_flags
 
@@ -103,7 +103,7 @@ def _saved_step(deed: Deed) -> int | None:
 def _is_written(deed: Deed) -> bool | None:
     if deed.ending or not deed.find("committing"):
         return bool(deed.ending)
-    from drumline.data.writes import settle  # Other jobs are spared the engine's imports.
+    from drumline.data.write.writes import settle  # Other jobs are spared the engine's imports.
 
     return settle(deed)
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, NoReturn, overload
 from drumline.errors import Error
 from drumline.runtime.context import in_worker, is_submitted, program
 from drumline.runtime.failures import outermost_frame
-from drumline.runtime.job_log import job_log
+from drumline.runtime.replay.job_log import job_log
 from drumline.steps.progress import PROGRAM
 from drumline.steps.shared_values import values_reached_by
 

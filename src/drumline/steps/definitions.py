@@ -9,8 +9,8 @@ from types import FunctionType
 from typing import Any
 
 from drumline.errors import PicklingError
-from drumline.runtime import stored
-from drumline.runtime.serialization import dumps, keeping_classes
+from drumline.runtime.code import stored
+from drumline.runtime.code.serialization import dumps, keeping_classes
 
 LARGEST_FUNCTION_BYTES = 1 << 20  # With the values that it uses. Every step would pay for more.
 

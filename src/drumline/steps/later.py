@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from drumline.errors import Error
-from drumline.runtime import stored
+from drumline.runtime.code import stored
+from drumline.runtime.code.serialization import loads_with_own_classes
 from drumline.runtime.context import is_submitted
-from drumline.runtime.deeds import Deed, deeds_since, put_off
-from drumline.runtime.job_log import Entry, job_log
-from drumline.runtime.serialization import loads_with_own_classes
+from drumline.runtime.replay.deeds import Deed, deeds_since, put_off
+from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.runtime.variables.api import Copy, capture
 from drumline.steps import making
 from drumline.steps.making import Call, Ready
@@ -145,7 +145,7 @@ def _calls_of(entry: Entry) -> list[tuple[Deed, dict[str, int]]]:
 def _clash_among(calls: list[Call]) -> str | None:
     if len(calls) < 2:
         return None
-    from drumline.data.writes import overlap_among
+    from drumline.data.write.writes import overlap_among
 
     names = Counter(fields["name"] for each in calls if (fields := each.fields()).get("is_run"))
     if twice := [name for name, count in names.items() if name and count > 1]:

@@ -5,11 +5,11 @@ from contextvars import Context, copy_context
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
-from drumline.runtime import stored
-from drumline.runtime.connecting import current_session
-from drumline.runtime.deeds import Deed, Siblings
-from drumline.runtime.loop_thread import WAKE_INTERVAL_S
-from drumline.runtime.serialization import loads_with_own_classes
+from drumline.runtime.code import stored
+from drumline.runtime.code.serialization import loads_with_own_classes
+from drumline.runtime.replay.deeds import Deed, Siblings
+from drumline.runtime.session.connecting import current_session
+from drumline.runtime.session.loop_thread import WAKE_INTERVAL_S
 from drumline.runtime.variables.api import Copy, using
 
 if TYPE_CHECKING:

@@ -13,7 +13,6 @@ from pathlib import Path
 from types import FrameType
 from typing import NamedTuple
 
-from drumline import linux
 from drumline.errors import Error
 from drumline.runtime.context import program
 from drumline.runtime.failures import UnseenExit, cause_of_exit
@@ -30,6 +29,7 @@ from drumline.steps.running import (
     store_result,
     store_steps,
 )
+from drumline.system import linux
 
 _COMMAND = sys.executable, "-P", "-c", "from drumline.steps.plain import main; main()"
 

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from drumline.runtime.job_log import Entry
+from drumline.runtime.replay.job_log import Entry
 
 PROGRAM = "program"
 

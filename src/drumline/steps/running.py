@@ -15,9 +15,10 @@ from typing import Any
 
 from drumline.errors import Error
 from drumline.protocol.types import SENT_VARIABLES
-from drumline.runtime import effects, stored
+from drumline.runtime.code import stored
+from drumline.runtime.code.serialization import naming_classes
 from drumline.runtime.context import is_submitted
-from drumline.runtime.serialization import naming_classes
+from drumline.runtime.replay import effects
 from drumline.steps import declaring, definitions, later
 from drumline.steps.declaring import ALL_RESULTS, Step
 from drumline.steps.shared_values import telling_changes

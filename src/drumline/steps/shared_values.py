@@ -10,7 +10,7 @@ from typing import Any
 
 import cloudpickle
 
-from drumline.runtime.code_names import READS_GLOBAL, names_used
+from drumline.runtime.code.code_names import READS_GLOBAL, names_used
 from drumline.runtime.variables.recording import record
 from drumline.steps.definitions import globals_of
 

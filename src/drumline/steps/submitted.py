@@ -15,7 +15,7 @@ from drumline.errors import ResumeError
 from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE
 from drumline.runtime.context import is_submitted, job_release, last_end, program
-from drumline.runtime.job_log import Entry, job_log
+from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
 from drumline.steps.declaring import LEFT_EARLY, Stop, declared_steps

@@ -11,11 +11,11 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from drumline import encryption
-from drumline.durable import make_folder, sync
 from drumline.errors import Error
 from drumline.protocol.types import Artifact
 from drumline.storage.artifact_client import digest_of
+from drumline.system import encryption
+from drumline.system.durable import make_folder, sync
 
 CHECKPOINT_FOLDER = "vault"  # Stored: the folders of every release have this name.
 FORMAT, PLAIN_FORMAT = 2, 1

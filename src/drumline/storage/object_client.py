@@ -12,7 +12,6 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from drumline.encryption import in_chunks
 from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol import store_messages as m
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
@@ -27,6 +26,7 @@ from drumline.storage.object_forks import keep_for_children
 from drumline.storage.object_pins import OPEN_TIMEOUT_S, Pins, with_own_node
 from drumline.storage.object_reader import InPlace, ObjectReader
 from drumline.storage.parcels import pack
+from drumline.system.encryption import in_chunks
 
 # Anything contiguous with the buffer protocol, which Python 3.11 has no name for.
 Buffer: TypeAlias = Any

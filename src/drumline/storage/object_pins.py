@@ -11,7 +11,6 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-from drumline import linux
 from drumline.errors import Error
 from drumline.protocol import store_messages as m
 from drumline.protocol.types import Caller
@@ -19,6 +18,7 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
 from drumline.rpc.retry import outlasting_resets
+from drumline.system import linux
 
 T = TypeVar("T")
 

@@ -10,8 +10,8 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import islice
 
-from drumline.encryption import Chunks
 from drumline.rpc.sockets import MAX_WRITE_BUFFERS, drop_written
+from drumline.system.encryption import Chunks
 
 # Each is told the folder before a write, for a process whose own files are guarded.
 before_writing: list[Callable[[str], None]] = []

@@ -10,7 +10,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from drumline.errors import ResumeError
-from drumline.runtime.on_import import on_import
+from drumline.runtime.libraries.on_import import on_import
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.reducers import known_broadcasts, watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending

@@ -2,7 +2,7 @@
 
 import torch
 
-from drumline.runtime.releases import require_release
+from drumline.runtime.libraries.releases import require_release
 
 SUPPORTED = ">=2.13,<2.14"  # As the `torch` extra has it.
 

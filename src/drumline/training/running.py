@@ -2,7 +2,7 @@
 
 from drumline.errors import GangFailedError, TaskError
 from drumline.protocol.backup_messages import AwaitBackup
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.driver.coordinator import Coordinator, FinishedRun
 from drumline.training.driver.run_state import TrainCall, TrainSpec
 

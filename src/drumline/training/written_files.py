@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from time import time_ns
 
-from drumline import linux
+from drumline.system import linux
 
 _ENDING_S = 1  # Members outlive their run by a moment.
 Span = tuple[int, int]  # In nanoseconds since 1970.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
-from drumline.linux import anonymous_bytes
+from drumline.system.linux import anonymous_bytes
 
 pytestmark = pytest.mark.usefixtures("connected")
 

@@ -19,7 +19,7 @@ c = pl.col
 
 FREEING = """
 import polars as pl
-from drumline import linux
+from drumline.system import linux
 from drumline.data.operators import allocators
 
 columns = [pl.int_range(250_000, eager=True) * 2 for _ in range(50)]

@@ -5,11 +5,11 @@ from types import SimpleNamespace
 import pytest
 
 import drumline as dl
-from drumline.data.io.files import FileSource
-from drumline.data.io.source import Tally
+from drumline.data.files.files import FileSource
 from drumline.data.logical.plan import sources_of
 from drumline.data.operators.blocks import ReadSplit
 from drumline.data.planner import sizes
+from drumline.data.sources.source import Tally
 
 ROWS = 1_000_000
 

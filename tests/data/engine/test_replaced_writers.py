@@ -13,7 +13,7 @@ HEAD = """
 import os, pathlib, signal, sys, time
 import polars as pl
 import drumline as dl
-from drumline.data.io.destination import Destination
+from drumline.data.write.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
 
@@ -65,7 +65,7 @@ from drumline.runtime.context import current_worker
 
 @dl.remote
 def export():
-    from drumline.data import publish
+    from drumline.data.write import publish
 
     async def held(*arguments, stage=publish._stage, node=current_worker().node.id):
         staged = await stage(*arguments)

@@ -7,11 +7,11 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data import publish
-from drumline.data.io.destination import Destination
 from drumline.data.logical.pinning import pin
-from drumline.data.output_folder import Folder
 from drumline.data.planner.query import run_query
+from drumline.data.write import publish
+from drumline.data.write.destination import Destination
+from drumline.data.write.output_folder import Folder
 from tests.data import paused_writer
 from tests.support.waiting import wait_for
 
@@ -36,7 +36,7 @@ KILLED_WHILE_PUBLISHING = """
 import os, pathlib, signal, sys
 import polars as pl
 import drumline as dl
-from drumline.data.io.destination import Destination
+from drumline.data.write.destination import Destination
 
 HERE = pathlib.Path(sys.argv[1])
 

@@ -27,7 +27,7 @@ from tests.support.waiting import wait_for
 # Run at the start of every process, since users cannot ask for either.
 APART = """
 import os
-from drumline import linux
+from drumline.system import linux
 linux.machine_name = lambda: os.readlink("/proc/self/ns/net")
 """
 DISTRICTS_AT_ANY_SIZE = """

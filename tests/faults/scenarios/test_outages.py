@@ -16,7 +16,7 @@ from tests.support.waiting import wait_for
 IMPATIENT = """
 import pathlib, sys, time
 import drumline as dl
-from drumline.runtime import cluster_link
+from drumline.runtime.session import cluster_link
 
 cluster_link.LEADER_TIMEOUT_S = 0.5
 dl.connect()

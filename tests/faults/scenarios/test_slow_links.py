@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from drumline.control.membership import SILENCE_S
+from drumline.control.nodes.membership import SILENCE_S
 from tests.faults.scenarios.test_spill_disks import health_events
 from tests.faults.sickness import slow_link
 from tests.support.waiting import wait_for

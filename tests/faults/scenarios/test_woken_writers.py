@@ -586,7 +586,7 @@ def test_nor_does_one_that_was_forked_past_the_library(make_cluster, flags):
 
 
 NO_FILTERS = """
-from drumline import seccomp
+from drumline.system import seccomp
 def refuse(*_):
     raise OSError("this kernel has no seccomp")
 seccomp._load = refuse

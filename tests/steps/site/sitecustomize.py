@@ -46,11 +46,11 @@ def label_of_move(old, new, **_):
 
 
 if "drumline.start" in sys.orig_argv:
-    from drumline.runtime.job_log import JobLog
+    from drumline.runtime.replay.job_log import JobLog
 
     add_points(JobLog, "add", lambda _, kind, body=b"", **fields: f"{kind} {fields.get('step', '')}".strip())
     if os.environ["ALL_POINTS"]:
-        from drumline.data import publish
+        from drumline.data.write import publish
         from drumline.training.driver.run_state import RunState
 
         add_points(publish.Write, "close", lambda *_: "close")

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from drumline.control import schema
-from drumline.control.schema import CallRecord, JobRecord, RunRecord
-from drumline.control.state import ClusterState
+from drumline.control.machine import schema
+from drumline.control.machine.schema import CallRecord, JobRecord, RunRecord
+from drumline.control.machine.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import KeyFound
 from drumline.protocol.types import Program

@@ -6,14 +6,14 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.control import schema
 from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise, with_lost_id
 from drumline.control.backup.contents import Contents, by_name, version_of, wanted_of
 from drumline.control.backup.failures import RETRY_S, Failures
-from drumline.control.effects import NotYet
-from drumline.control.keys import digests_of
-from drumline.control.schema import BackupRecord, Restored, RunRecord, number_of
-from drumline.control.state import ClusterState
+from drumline.control.jobs.keys import digests_of
+from drumline.control.machine import schema
+from drumline.control.machine.effects import NotYet
+from drumline.control.machine.schema import BackupRecord, Restored, RunRecord, number_of
+from drumline.control.machine.state import ClusterState
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupListing, BackupOrder, RunDescription
 from drumline.protocol.control_messages import (

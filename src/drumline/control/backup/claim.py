@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from drumline.control.schema import BackupRecord
-from drumline.control.state import ClusterState
+from drumline.control.machine.schema import BackupRecord
+from drumline.control.machine.state import ClusterState
 from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, ClaimBackup
 
 ADVICE = "Start this cluster with another --backup, or start a new cluster from this backup"

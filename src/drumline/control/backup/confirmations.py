@@ -8,9 +8,9 @@ from drumline.control.backup.backups import KEYS, Backups, View
 from drumline.control.backup.contents import version_of
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import LOGS, JobLogs
-from drumline.control.effects import NotYet, RequestId
-from drumline.control.schema import RunRecord
-from drumline.control.state import ClusterState
+from drumline.control.machine.effects import NotYet, RequestId
+from drumline.control.machine.schema import RunRecord
+from drumline.control.machine.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AwaitBackup, AwaitKeys, RunVersion, SyncBackup
 

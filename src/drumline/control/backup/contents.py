@@ -5,10 +5,10 @@ from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from drumline.control.generations import GangRun
-from drumline.control.resuming import oldest_first
-from drumline.control.schema import BackupRecord, RunRecord, number_of
-from drumline.control.state import ClusterState
+from drumline.control.machine.schema import BackupRecord, RunRecord, number_of
+from drumline.control.machine.state import ClusterState
+from drumline.control.runs.generations import GangRun
+from drumline.control.runs.resuming import oldest_first
 from drumline.protocol.backup_messages import RunCopy, RunVersion
 
 FINISHED_RUNS_KEPT = 2  # The older one is there in case the newer is damaged, or is deleted as a bad model.

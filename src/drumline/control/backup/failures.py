@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from drumline.control.state import ClusterState
+from drumline.control.machine.state import ClusterState
 
 RETRY_S, LONGEST_RETRY_S = 2.0, 30.0
 PATIENCE_S, SYNC_PATIENCE_S = 300.0, 10.0  # With a failure: that of a program, and that of a command.

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
-from drumline.control.effects import NotYet, RequestId
-from drumline.control.keys import digests_of, place_of
-from drumline.control.schema import FORMAT_VERSION, JobRecord, Record, load
-from drumline.control.state import ClusterState
+from drumline.control.jobs.keys import digests_of, place_of
+from drumline.control.machine.effects import NotYet, RequestId
+from drumline.control.machine.schema import FORMAT_VERSION, JobRecord, Record, load
+from drumline.control.machine.state import ClusterState
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import LogOrderDone
 from drumline.protocol.control_messages import Submit

@@ -3,16 +3,16 @@
 from collections.abc import Callable
 from typing import Any
 
-from drumline.control import resuming
 from drumline.control.backup.adopted_jobs import adopt_job
 from drumline.control.backup.backups import OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import Confirmations
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
-from drumline.control.effects import NotYet, RequestId
-from drumline.control.schema import BackupRecord, RunRecord, load, number_of
-from drumline.control.state import ClusterState
-from drumline.control.vouching import Vouching
+from drumline.control.machine.effects import NotYet, RequestId
+from drumline.control.machine.schema import BackupRecord, RunRecord, load, number_of
+from drumline.control.machine.state import ClusterState
+from drumline.control.machine.vouching import Vouching
+from drumline.control.runs import resuming
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupState, RunVersion

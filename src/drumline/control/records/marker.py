@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from drumline.durable import sync
+from drumline.system.durable import sync
 
 
 def place_marker(folder: Path) -> bytes:

@@ -2,9 +2,9 @@
 
 from collections.abc import Mapping, Sequence
 
-from drumline import encryption
+from drumline.control.machine.schema import ClusterRecord
 from drumline.control.records.interface import RecordsError
-from drumline.control.schema import ClusterRecord
+from drumline.system import encryption
 
 _MARK = b"\xc1"  # Neither MessagePack nor JSON begins so. The values of 0.7.0 and earlier are plain.
 ADDED_BYTES = len(_MARK) + encryption.SEAL_BYTES

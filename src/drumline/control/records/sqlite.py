@@ -12,8 +12,8 @@ from typing import TypeVar
 from drumline.control.records.digests import DamagedError, Digests
 from drumline.control.records.interface import Records, RecordsError, TermLostError, check_size
 from drumline.control.records.restores import flag_if_restored, note_revision
-from drumline.durable import make_folder
 from drumline.rpc.retry import attempts_async
+from drumline.system.durable import make_folder
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

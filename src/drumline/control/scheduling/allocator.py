@@ -2,8 +2,8 @@
 
 import math
 
-from drumline.control.membership import Membership
-from drumline.control.outbox import Outbox
+from drumline.control.machine.outbox import Outbox
+from drumline.control.nodes.membership import Membership
 from drumline.control.scheduling.gang_queue import GANG_GRACE_S, GangQueue
 from drumline.control.scheduling.pools import UNCLAIMED_S, Pools
 from drumline.control.scheduling.slots import HeldLease, Machine, SlotTable

@@ -1,6 +1,6 @@
 """What an autoscaler must know: how many slots are wanted, and which nodes are not needed."""
 
-from drumline.control.state import ClusterState
+from drumline.control.machine.state import ClusterState
 from drumline.protocol.status_messages import WANT_REPEAT_S, WantSlots
 
 WISH_KEPT_S = 10 * WANT_REPEAT_S

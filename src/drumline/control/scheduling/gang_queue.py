@@ -5,10 +5,10 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from drumline.control.blame import Blame
-from drumline.control.effects import RequestId
-from drumline.control.membership import Membership
-from drumline.control.outbox import Outbox
+from drumline.control.machine.blame import Blame
+from drumline.control.machine.effects import RequestId
+from drumline.control.machine.outbox import Outbox
+from drumline.control.nodes.membership import Membership
 from drumline.control.scheduling.overtaking import coming_free
 from drumline.control.scheduling.placement import GangNeeds, crowding, left_out, place
 from drumline.control.scheduling.pools import TURN_S, ActorBar, Pools

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from drumline.control.blame import Blame
-from drumline.control.effects import Notify
-from drumline.control.outbox import Outbox
+from drumline.control.machine.blame import Blame
+from drumline.control.machine.effects import Notify
+from drumline.control.machine.outbox import Outbox
 from drumline.control.scheduling.slots import HeldLease, Machine, SlotTable
 from drumline.protocol.control_messages import LeasesChanged, WantLeases
 from drumline.protocol.types import Lease

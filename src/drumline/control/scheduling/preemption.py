@@ -5,11 +5,11 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
 
-from drumline.control.generations import GangRun
+from drumline.control.machine.schema import number_of
+from drumline.control.machine.state import ClusterState
+from drumline.control.runs.generations import GangRun
 from drumline.control.scheduling.pools import TURN_S
 from drumline.control.scheduling.slots import HeldLease, Machine
-from drumline.control.schema import number_of
-from drumline.control.state import ClusterState
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 
 PATIENCE_S = 60.0  # A gang that has not saved by then may never do so, and others are asked ahead of it.

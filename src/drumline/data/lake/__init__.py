@@ -1,1 +1,1 @@
-"""Delta Lake and Iceberg tables. Their libraries say which files are live, and `data/io` reads those."""
+"""Delta Lake and Iceberg tables. Their libraries say which files are live, and `data/formats` reads those."""

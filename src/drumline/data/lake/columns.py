@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import polars as pl
 import pyarrow as pa
 
-from drumline.data.io.drift import widen
+from drumline.data.formats.drift import widen
 
 
 class Column(NamedTuple):

@@ -12,14 +12,14 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 
-from drumline.data.io.listing import absolute
-from drumline.data.io.s3_client import SCHEME, S3Client
-from drumline.data.io.s3_credentials import AccessKeys
-from drumline.data.io.s3_errors import NoAnswerError, kind_of
-from drumline.data.io.s3_options import S3Endpoint
+from drumline.data.files.listing import absolute
 from drumline.data.lake.columns import Column, column_of, types_of
 from drumline.data.lake.snapshot import Entry, Snapshot, require, unsupported
 from drumline.errors import InputError
+from drumline.s3.client import SCHEME, S3Client
+from drumline.s3.credentials import AccessKeys
+from drumline.s3.errors import NoAnswerError, kind_of
+from drumline.s3.options import S3Endpoint
 
 T = TypeVar("T")
 

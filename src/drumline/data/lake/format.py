@@ -13,18 +13,18 @@ import polars as pl
 import polars.selectors as cs
 from numpy.typing import NDArray
 
-from drumline.data.io.drift import ColumnRules, in_microseconds
-from drumline.data.io.formats import ReadRequest
-from drumline.data.io.listing import Portion
-from drumline.data.io.parquet import SMALL_FILE_BYTES, ParquetFormat, blamed, footer_of
-from drumline.data.io.parquet_footer import Columns, Footer, stored_schema
-from drumline.data.io.parquet_groups import row_groups
-from drumline.data.io.source import FRAME_BYTES
-from drumline.data.io.storage import File, Storage
+from drumline.data.files.listing import Portion
+from drumline.data.formats.drift import ColumnRules, in_microseconds
+from drumline.data.formats.interface import ReadRequest
+from drumline.data.formats.parquet.footer import Columns, Footer, stored_schema
+from drumline.data.formats.parquet.groups import row_groups
+from drumline.data.formats.parquet.reader import SMALL_FILE_BYTES, ParquetFormat, blamed, footer_of
 from drumline.data.lake.columns import Column, conformed, id_of, positions
 from drumline.data.lake.snapshot import Entry
 from drumline.data.logical.expressions import tests_of_keys
+from drumline.data.sources.source import FRAME_BYTES
 from drumline.errors import DataLostError, InputError
+from drumline.places.storage import File, Storage
 
 _PARQUET = ParquetFormat(ColumnRules("raise", "ignore"))
 

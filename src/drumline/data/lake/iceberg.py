@@ -12,14 +12,14 @@ from uuid import UUID
 import polars as pl
 import pyarrow as pa
 
-from drumline.data.io.listing import absolute
-from drumline.data.io.s3 import S3Storage
-from drumline.data.io.s3_client import SCHEME
-from drumline.data.io.storage import File
+from drumline.data.files.listing import absolute
+from drumline.data.files.s3 import S3Storage
 from drumline.data.lake.columns import column_of, id_of, types_of
 from drumline.data.lake.iceberg_files import S3Files
 from drumline.data.lake.snapshot import Entry, Snapshot, require, unsupported
 from drumline.errors import InputError, PlanError
+from drumline.places.storage import File
+from drumline.s3.client import SCHEME
 
 # The library's names for storage options, after `s3.` or `client.`.
 _PROPERTIES = {

@@ -3,8 +3,8 @@
 import io
 from typing import NamedTuple
 
-from drumline.data.io.listing import absolute
-from drumline.data.io.s3 import S3Storage
+from drumline.data.files.listing import absolute
+from drumline.data.files.s3 import S3Storage
 
 
 class S3Input(NamedTuple):

@@ -7,15 +7,15 @@ from itertools import compress
 
 import polars as pl
 
-from drumline.data.io.files import NOTED_FOOTERS, FileSource, SchemaOptions
-from drumline.data.io.listing import Listing, decode_pins, encode_pins
-from drumline.data.io.source import Source
-from drumline.data.io.storage import File
+from drumline.data.files.files import NOTED_FOOTERS, FileSource, SchemaOptions
+from drumline.data.files.listing import Listing, decode_pins, encode_pins
 from drumline.data.lake.format import TableFile, TableFormat
 from drumline.data.lake.pruning import may_pass
 from drumline.data.lake.snapshot import Snapshot, Table
+from drumline.data.sources.source import Source
 from drumline.errors import Error, InputError, ResumeError
-from drumline.garbage import making_lasting_objects
+from drumline.places.storage import File
+from drumline.system.garbage import making_lasting_objects
 
 queried: set[tuple[str, str]] = set()  # The ids and states of the tables that this process has scanned.
 

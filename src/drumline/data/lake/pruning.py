@@ -6,8 +6,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from drumline.data.io.parquet_footer import POLARS_ERRORS
-from drumline.data.io.parquet_statistics import comparisons
+from drumline.data.formats.parquet.footer import POLARS_ERRORS
+from drumline.data.formats.parquet.statistics import comparisons
 from drumline.data.lake.snapshot import Snapshot
 from drumline.data.logical.expressions import tests_of_keys
 from drumline.data.logical.predicates import all_of

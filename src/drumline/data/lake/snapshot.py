@@ -7,9 +7,9 @@ from typing import Any, NamedTuple, Protocol
 
 import polars as pl
 
-from drumline.data.io.storage import File
 from drumline.data.lake.columns import Column
 from drumline.errors import InputError, PlanError
+from drumline.places.storage import File
 
 
 class Entry(NamedTuple):

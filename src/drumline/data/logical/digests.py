@@ -30,9 +30,9 @@ from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
-from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
+from drumline.runtime.code.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
+from drumline.runtime.code.ownership import is_users
 from drumline.runtime.context import is_submitted
-from drumline.runtime.ownership import is_users
 from drumline.runtime.tasks.refs import ObjectRef
 from drumline.runtime.tasks.remote import ActorClass, ActorHandle, RemoteFunction
 from drumline.runtime.tasks.verbs import get

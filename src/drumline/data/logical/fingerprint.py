@@ -5,9 +5,7 @@ from typing import Any
 
 import polars as pl
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.memory import FrameSource
-from drumline.data.io.source import Source
+from drumline.data.files.files import FileSource
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.digests import Digester
 from drumline.data.logical.expressions import has_function
@@ -17,6 +15,8 @@ from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
+from drumline.data.sources.memory import FrameSource
+from drumline.data.sources.source import Source
 
 # Saved runs hold fingerprints, so a change to any form below or in `digests` needs a new version.
 VERSION = 2

@@ -6,10 +6,10 @@ from typing import Any, TypeVar
 
 import polars as pl
 
-from drumline.data.io.source import Source
 from drumline.data.logical.plan import Aggregate, ByRow, MapBatches, Plan
 from drumline.data.logical.recode import Recode
 from drumline.data.operators.steps import Constructor, Operation
+from drumline.data.sources.source import Source
 
 Node = TypeVar("Node", bound=Plan)
 

@@ -4,8 +4,8 @@ import json
 from dataclasses import replace
 from math import isclose
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.parquet import footer_entries
+from drumline.data.files.files import FileSource
+from drumline.data.formats.parquet.reader import footer_entries
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.columns import name_before
 from drumline.data.logical.lowered import Materialized

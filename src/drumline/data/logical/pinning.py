@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from drumline.data.io.source import Source
 from drumline.data.logical.fingerprint import fingerprint
 from drumline.data.logical.plan import MapBatches, Plan, sources_of, walk
+from drumline.data.sources.source import Source
 from drumline.errors import ResumeError
 from drumline.runtime.variables.api import dumps_function
 

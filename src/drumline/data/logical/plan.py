@@ -14,7 +14,6 @@ from typing import Any, Literal, Self, dataclass_transform
 
 import polars as pl
 
-from drumline.data.io.source import Source
 from drumline.data.logical.expressions import (
     check_aggregates,
     check_row_wise,
@@ -24,6 +23,7 @@ from drumline.data.logical.expressions import (
     spelled_out,
 )
 from drumline.data.logical.struct_types import with_true_types
+from drumline.data.sources.source import Source
 from drumline.errors import PlanError
 
 JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]

@@ -5,9 +5,9 @@ from types import FunctionType
 from typing import Any
 
 from drumline.errors import PicklingError
-from drumline.runtime.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
-from drumline.runtime.ownership import is_installed_name, is_users
-from drumline.runtime.serialization import dumps
+from drumline.runtime.code.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
+from drumline.runtime.code.ownership import is_installed_name, is_users
+from drumline.runtime.code.serialization import dumps
 from drumline.runtime.variables.api import Variable
 
 

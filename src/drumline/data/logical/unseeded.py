@@ -1,9 +1,9 @@
 """Keeps a `sample` without a seed from passing for a fresh draw, which it is in Polars."""
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.source import Source
+from drumline.data.files.files import FileSource
 from drumline.data.logical.fingerprint import fingerprint
 from drumline.data.logical.plan import Plan, sources_of
+from drumline.data.sources.source import Source
 from drumline.errors import PlanError
 from drumline.runtime.context import in_worker
 

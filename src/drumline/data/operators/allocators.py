@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 import polars._plr as plr
 
-from drumline import linux
+from drumline.system import linux
 
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
 NODE_BYTES = 66 * 2**20  # The node, the warm parent and the libraries' code, which its slots share.

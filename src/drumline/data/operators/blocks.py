@@ -11,15 +11,15 @@ import polars as pl
 import xxhash
 from msgspec import Struct
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.listing import cut_portions
-from drumline.data.io.read_ahead import ReadAhead
-from drumline.data.io.source import KeyRange, ScanOptions, Source, Split
+from drumline.data.files.files import FileSource
+from drumline.data.files.listing import cut_portions
+from drumline.data.files.read_ahead import ReadAhead
 from drumline.data.operators import codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part, part_key
 from drumline.data.planner import sizes
+from drumline.data.sources.source import KeyRange, ScanOptions, Source, Split
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 

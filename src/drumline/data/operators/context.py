@@ -6,8 +6,8 @@ from typing import Any, TypeVar, cast
 
 import polars as pl
 
-from drumline.data.io.source import Tally
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
+from drumline.data.sources.source import Tally
 from drumline.protocol.store_messages import Keep, UnreadableError, by_source
 from drumline.storage.object_client import Buffer, Store
 

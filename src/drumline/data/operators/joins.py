@@ -10,7 +10,6 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from drumline.data.io.source import KeyRange
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
@@ -21,6 +20,7 @@ from drumline.data.operators.keys import Hashes, hash_keys, spread
 from drumline.data.operators.lookup import KeyIndex, Rows, as_mask
 from drumline.data.operators.steps import Operation, collect
 from drumline.data.planner import sizes
+from drumline.data.sources.source import KeyRange
 
 SIDES = LEFT, RIGHT = 0, 1
 _STREAMING_ROWS = 10_000

@@ -9,11 +9,9 @@ from functools import partial
 
 import polars as pl
 
-from drumline.data.io import parquet_keys
-from drumline.data.io.destination import Destination
-from drumline.data.io.named_partitions import NamedPartitions
-from drumline.data.io.parquet_checksums import with_checksums
-from drumline.data.io.staging import Moves, for_each
+from drumline.data.files.named_partitions import NamedPartitions
+from drumline.data.formats.parquet import keys as parquet_keys
+from drumline.data.formats.parquet.checksums import with_checksums
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, rebatched
 from drumline.data.operators.context import Context, Frames
@@ -21,6 +19,8 @@ from drumline.data.operators.partitions import by_folder, check_keys
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.data.used_vocabularies import footer_notes
+from drumline.data.write.destination import Destination
+from drumline.data.write.staging import Moves, for_each
 from drumline.errors import Error
 
 GROUP_ROWS = 2**17

@@ -4,8 +4,8 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import polars as pl
 
-from drumline.data.io.hive import as_text, folder_name
-from drumline.data.io.numbers import is_text
+from drumline.data.files.hive import as_text, folder_name
+from drumline.data.formats.numbers import is_text
 from drumline.data.operators.context import Context, Frames
 from drumline.errors import PlanError
 

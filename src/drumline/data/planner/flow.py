@@ -17,7 +17,7 @@ from drumline.data.operators.expansion import Expand
 from drumline.data.operators.steps import Fused, Operation
 from drumline.data.planner import sizes
 from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
-from drumline.garbage import making_lasting_objects
+from drumline.system.garbage import making_lasting_objects
 
 WIDENING = 8  # Times a block's own size.
 

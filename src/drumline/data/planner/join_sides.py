@@ -6,8 +6,8 @@ from functools import partial
 
 import polars as pl
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.parquet import one_group_of
+from drumline.data.files.files import FileSource
+from drumline.data.formats.parquet.reader import one_group_of
 from drumline.data.operators import blocks, joins, key_sets, steps
 from drumline.data.operators.context import Sink
 from drumline.data.operators.joins import LEFT, RIGHT

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import polars as pl
 
-from drumline.data.io.files import FileSource
+from drumline.data.files.files import FileSource
 from drumline.data.logical.columns import name_before
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, Scan, walk

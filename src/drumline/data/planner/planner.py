@@ -10,8 +10,8 @@ from typing import Any, TypeVar
 
 import polars as pl
 
-from drumline.data.io.files import FileSource
-from drumline.data.io.parquet import decoded_share
+from drumline.data.files.files import FileSource
+from drumline.data.formats.parquet.reader import decoded_share
 from drumline.data.logical import arithmetic, overflow
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import depends_on_types
@@ -44,7 +44,7 @@ from drumline.data.planner.query import Query, together
 from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
 from drumline.errors import PlanError
-from drumline.garbage import making_lasting_objects
+from drumline.system.garbage import making_lasting_objects
 
 T = TypeVar("T")
 

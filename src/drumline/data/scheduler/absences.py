@@ -14,7 +14,7 @@ from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import FEW_RESETS, attempts_async, outlasting_resets_async
 from drumline.rpc.sockets import refuses
 from drumline.runtime.nodes.health import RETURN_S, Trouble, crowd_s
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 RETRY_S = 1.0  # How soon a node that did not answer the driver is asked again.
 SLOW_LINK_RETRY_S = 10.0

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.errors import Error
 from drumline.protocol.health_messages import HasRoom
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 LOOK_S = 1.0
 

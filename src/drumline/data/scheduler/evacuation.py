@@ -8,7 +8,7 @@ from drumline.data.scheduler.stage import TaskId
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol.drain_messages import Remainder, Vacating
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 COPIES_AT_ONCE = 4
 

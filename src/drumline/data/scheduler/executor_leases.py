@@ -6,8 +6,8 @@ from collections.abc import Callable
 from drumline.data.scheduler.stage import Stage, TaskId
 from drumline.protocol.needs import Need
 from drumline.protocol.types import Lease
-from drumline.runtime.leases import LeasePool
-from drumline.runtime.session import Session
+from drumline.runtime.leases.leases import LeasePool
+from drumline.runtime.session.session import Session
 
 FEW_TASKS, FEW_SHARE = 3, 0.02
 LINGER_S = 1.0  # After a task that asked for memory, since the next may too.

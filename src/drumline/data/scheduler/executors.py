@@ -34,7 +34,7 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorExit, ActorHandle, exit_of, remote
 from drumline.runtime.failures import MachineError
 from drumline.runtime.nodes.health import Trouble
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
 

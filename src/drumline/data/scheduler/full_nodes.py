@@ -8,7 +8,7 @@ from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import Error
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 
 STILL_WAITING_S = 2 * FULL_DISK_RETRY_S  # A worker that still has no room has asked again by then.
 

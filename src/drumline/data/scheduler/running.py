@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from drumline.protocol.status_messages import RunningTask, StageProgress
-from drumline.runtime.worker_links import WorkerLink
+from drumline.runtime.leases.worker_links import WorkerLink
 
 SHOWN_PER_STAGE, SHOWN_PER_JOB = 10, 50
 

@@ -29,9 +29,9 @@ from drumline.protocol.store_messages import (
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.runtime.context import is_submitted
-from drumline.runtime.deeds import kept_prefixes
 from drumline.runtime.nodes.health import RETURN_S, Trouble
-from drumline.runtime.session import Session
+from drumline.runtime.replay.deeds import kept_prefixes
+from drumline.runtime.session.session import Session
 
 GROUP_PREFIX = "data-"
 PROMPT_ANSWER_S = 0.5  # After this, a node is asked whether it is still there.

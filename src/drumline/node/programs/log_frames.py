@@ -12,8 +12,8 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from pathlib import Path
 
-from drumline import encryption
 from drumline.protocol.node_messages import LogChunk
+from drumline.system import encryption
 
 BLOCK_BYTES = 16 * 2**10
 _HEAD = struct.Struct("<QH")  # The offset in the log, and the length. An empty frame notes the log's end.

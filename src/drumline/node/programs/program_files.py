@@ -7,8 +7,8 @@ import os
 import shutil
 from pathlib import Path
 
-from drumline.durable import make_folder, replace_file, sync
 from drumline.node import disk
+from drumline.system.durable import make_folder, replace_file, sync
 
 log = logging.getLogger(__name__)
 

@@ -12,9 +12,9 @@ import select
 from collections import deque
 from pathlib import Path
 
-from drumline import durable
 from drumline.node.programs import log_frames
 from drumline.protocol.node_messages import LogChunk
+from drumline.system import durable
 
 log = logging.getLogger(__name__)
 

@@ -12,7 +12,6 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from drumline import encryption, linux
 from drumline.errors import OutOfSpaceError
 from drumline.node.store.budget import Budget, Do, Effect, Extent
 from drumline.node.store.lanes import DiskLane, Lane, Read
@@ -21,6 +20,7 @@ from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOU
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.retry import attempts_async
 from drumline.storage import spill_files
+from drumline.system import encryption, linux
 
 K = TypeVar("K")
 T = TypeVar("T")

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from drumline.errors import Error
 from drumline.protocol.control_messages import ListNodes
 from drumline.protocol.types import NodeInfo
-from drumline.runtime.cluster_link import ClusterLink
+from drumline.runtime.session.cluster_link import ClusterLink
 
 RETURN_S, LOOK_S = 300.0, 3.0
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 
 from drumline.protocol.drain_messages import EndProgram, Vacate, Vacating
 from drumline.protocol.types import NodeInfo
-from drumline.runtime.cluster_link import ClusterLink
+from drumline.runtime.session.cluster_link import ClusterLink
 
 # Called twice a second during a drain, and once after it. It adds to the report what it has yet to move.
 Mover = Callable[[Vacating], None]

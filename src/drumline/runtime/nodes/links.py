@@ -10,8 +10,8 @@ from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection, connect
 from drumline.rpc.frames import ConnectionLostError, R, Request
 from drumline.rpc.retry import every, outlasting_resets_async
-from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.nodes.health import NodeHealth
+from drumline.runtime.session.cluster_link import ClusterLink
 
 PROBE_INTERVAL_S = 2.0
 SILENT_PROBES = 4

@@ -10,9 +10,9 @@ from drumline.protocol.health_messages import HasRoom, NodeIsFull, NoteHealth
 from drumline.protocol.store_messages import FULL_DISK_TIMEOUT_S, SILENT_SOURCE_S
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.retry import attempts_async
-from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.nodes.drains import Drains
 from drumline.runtime.nodes.health import NodeHealth, Trouble
+from drumline.runtime.session.cluster_link import ClusterLink
 
 LOOK_S = 1.0
 # Each time that a node fills up, its running tasks are lost. So it returns later each time, but before the

@@ -11,8 +11,8 @@ from drumline.errors import Error
 from drumline.protocol.health_messages import LINK_TEST_S, LinkIsBusy, LinkTime, TimeLink
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import split_address
-from drumline.runtime.cluster_link import ClusterLink
 from drumline.runtime.nodes.health import NodeHealth, Trouble
+from drumline.runtime.session.cluster_link import ClusterLink
 
 TIMES_SLOWER = 8
 # In a shuffle every link is busy. Once one has passed, those that carry at least half as much are not timed.

@@ -11,8 +11,8 @@ from collections.abc import Callable
 
 from drumline.errors import Error
 from drumline.runtime.context import WorkerContext, current_worker
-from drumline.runtime.local_store import LocalStore
-from drumline.runtime.loop_thread import FORKED, WAKE_INTERVAL_S, LoopThread
+from drumline.runtime.session.local_store import LocalStore
+from drumline.runtime.session.loop_thread import FORKED, WAKE_INTERVAL_S, LoopThread
 from drumline.runtime.tasks import messages as m
 from drumline.runtime.tasks.references import ReferenceTable
 from drumline.runtime.tasks.uplink import Uplink

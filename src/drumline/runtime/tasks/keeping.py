@@ -11,9 +11,9 @@ from drumline.protocol.drain_messages import Remainder, Vacating
 from drumline.protocol.store_messages import CopyObjects, MissingObjectError, Range
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.sockets import new_socket, split_address
-from drumline.runtime.local_store import LocalStore
 from drumline.runtime.nodes.absent import AbsentNodes
 from drumline.runtime.nodes.drains import Drains
+from drumline.runtime.session.local_store import LocalStore
 from drumline.runtime.tasks.messages import ReadValue, Stored, Value
 from drumline.runtime.tasks.worker_pools import JobState
 from drumline.storage.object_reader import ObjectReader

@@ -4,8 +4,8 @@ from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
 from drumline.errors import Error
+from drumline.runtime.code.serialization import noting_refs, pack, packing
 from drumline.runtime.context import in_worker
-from drumline.runtime.serialization import noting_refs, pack, packing
 from drumline.runtime.tasks.client import Client, clients_by_driver, worker_client
 from drumline.runtime.tasks.messages import Hold
 from drumline.runtime.tasks.values import fetch_async

@@ -10,8 +10,8 @@ from typing import Any, Literal, NoReturn, Self, overload
 from drumline.errors import Error
 from drumline.protocol.types import Lease, Preload
 from drumline.runtime.arguments import memory_bytes
-from drumline.runtime.connecting import current_client
-from drumline.runtime.serialization import is_plain
+from drumline.runtime.code.serialization import is_plain
+from drumline.runtime.session.connecting import current_client
 from drumline.runtime.tasks import runner, values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import MAX_INLINE_BYTES, CreateActor, Definition, Put, TaskSpec

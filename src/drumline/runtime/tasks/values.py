@@ -16,9 +16,9 @@ from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.failure import Failure
 from drumline.rpc.frames import ConnectionLostError
+from drumline.runtime.code.serialization import dumps, unpack
 from drumline.runtime.context import current_worker, end_worker
 from drumline.runtime.failures import passed_through_user_code, sendable, task_error
-from drumline.runtime.serialization import dumps, unpack
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.messages import ReadValue, Stored, Value, Wait
 from drumline.storage.object_client import Store

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any, TypeVar, overload
 
-from drumline.runtime.connecting import current_client
+from drumline.runtime.session.connecting import current_client
 from drumline.runtime.tasks import values
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.exits import ActorExit

@@ -14,7 +14,8 @@ from drumline.protocol.needs import Need
 from drumline.protocol.node_messages import FITS_NOWHERE, Overuse
 from drumline.protocol.types import PLAIN, Lease, Preload
 from drumline.rpc.failure import Failure
-from drumline.runtime.leases import LeasePool, LeasePools
+from drumline.runtime.leases.leases import LeasePool, LeasePools
+from drumline.runtime.leases.worker_links import WorkerLink
 from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.tasks import dispatch
 from drumline.runtime.tasks.actor_calls import ActorCalls
@@ -31,7 +32,6 @@ from drumline.runtime.tasks.messages import (
     failed,
 )
 from drumline.runtime.tasks.references import ReferenceTable, TaskRecord
-from drumline.runtime.worker_links import WorkerLink
 
 ACTOR_STARTS_TRIED = 4  # The leader passes over each node on which one has failed.
 

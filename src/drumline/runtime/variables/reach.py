@@ -9,8 +9,8 @@ from collections.abc import Collection
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any
 
-from drumline.runtime.code_names import names_used
-from drumline.runtime.serialization import is_plain
+from drumline.runtime.code.code_names import names_used
+from drumline.runtime.code.serialization import is_plain
 from drumline.runtime.variables.pickling import Pickle
 
 _LIBRARIES = "collections hashlib itertools json math numpy os random re time types"
@@ -18,7 +18,7 @@ _HARMLESS = {*_LIBRARIES.split(), "builtins", "cloudpickle", "posix", "posixpath
 _DUNDERS = "__import__ __builtins__ __dict__ __globals__ __loader__ __spec__ __subclasses__"
 _WAYS_OUT = {*_DUNDERS.split(), "eval", "exec", "getattr", "globals", "load", "sys", "vars", "cloudpickle"}
 _NAMED = type, FunctionType, BuiltinFunctionType
-_OURS = "drumline.runtime.serialization", "drumline.runtime.variables.views"  # They only rebuild values.
+_OURS = "drumline.runtime.code.serialization", "drumline.runtime.variables.views"  # They only rebuild values.
 _DEEPEST = 4
 
 

@@ -12,8 +12,8 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from drumline.errors import PicklingError
-from drumline.runtime.code_names import names_used, nested_code
-from drumline.runtime.serialization import dumps
+from drumline.runtime.code.code_names import names_used, nested_code
+from drumline.runtime.code.serialization import dumps
 from drumline.runtime.variables.declarations import PER_PROCESS, SENT, advice, home_of, is_sent, line_for
 
 _first_pickles: dict[str, bytes] = {}  # Of its `__per_process__` variables.

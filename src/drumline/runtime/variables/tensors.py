@@ -8,7 +8,7 @@ from typing import Any
 
 import xxhash
 
-from drumline.runtime.torch_hooks import ON_TENSORS
+from drumline.runtime.libraries.torch_hooks import ON_TENSORS
 
 _WAYS = "__reduce_ex__", "__reduce__", "__getstate__"
 

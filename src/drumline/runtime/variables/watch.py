@@ -22,7 +22,7 @@ from typing import Any
 
 import xxhash
 
-from drumline.runtime.code_names import READS_GLOBAL, names_used
+from drumline.runtime.code.code_names import READS_GLOBAL, names_used
 from drumline.runtime.variables import frames, tensors
 from drumline.runtime.variables.declarations import PER_PROCESS
 from drumline.runtime.variables.dict_versions import Version, has_version

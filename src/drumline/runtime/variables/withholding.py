@@ -13,7 +13,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.declarations import advice
 from drumline.runtime.variables.own import Unsent
 from drumline.runtime.variables.places import ABSENT, Path, put

@@ -11,7 +11,7 @@ import socket
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
-from drumline import linux, seccomp
+from drumline.system import linux, seccomp
 
 HOLD = -2  # As an answer: ask again once a judge has heard from one of its sources.
 _MOST_DESCRIPTORS = 16

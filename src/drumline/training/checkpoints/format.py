@@ -8,8 +8,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from drumline.durable import Versioned
 from drumline.errors import ResumeError
+from drumline.system.durable import Versioned
 from drumline.training.loader.resizing import Resize, Resizes
 
 VERSION = 7

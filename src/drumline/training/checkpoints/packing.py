@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from drumline.pickled import StoredUnpickler, rebuild_tensor
-from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.code.serialization import ModulePickler
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints import set_layouts
 from drumline.training.checkpoints.format import Packed

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, SavedCheckpoint
 from drumline.rpc.retry import attempts_async
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.storage.artifact_client import OutOfReachError, read_part
 from drumline.training.checkpoints.format import (
     Manifest,

@@ -15,7 +15,7 @@ from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import FencedError
 from drumline.rpc.retry import attempts_async
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.storage.artifact_client import store_artifact, store_volumes
 from drumline.training.checkpoints.assembler import CheckpointAssembler, StagedCheckpoint
 from drumline.training.checkpoints.offer import OfferedRecords

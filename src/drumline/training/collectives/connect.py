@@ -7,10 +7,10 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, as_completed
 from typing import NamedTuple
 
-from drumline import linux
 from drumline.rpc.auth import Gate, introduce
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.sockets import new_socket, receive_exactly, split_address
+from drumline.system import linux
 from drumline.training.collectives.link import Link
 
 CONNECT_TIMEOUT_S = 4.0

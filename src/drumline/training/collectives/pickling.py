@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.code.serialization import ModulePickler
 from drumline.training.checkpoints import set_layouts
 
 _NEVER_SHARED = frozenset({bool, float, int, type(None)})

@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from drumline.cgroups import usable_cores
 from drumline.errors import GangFailedError
+from drumline.system.cgroups import usable_cores
 from drumline.training.collectives import _atomics
 from drumline.training.collectives._loop import combine
 from drumline.training.collectives.exchange import Array, Combiner

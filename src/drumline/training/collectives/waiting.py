@@ -4,7 +4,7 @@ import contextlib
 import os
 from collections.abc import Sequence
 
-from drumline.cgroups import usable_cores
+from drumline.system.cgroups import usable_cores
 from drumline.training.collectives.connect import Peer
 
 SPIN_S = 0.002  # Waking from sleep costs more than a whole exchange.

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from drumline.protocol.control_messages import GetFileNotes, StoreFileNotes
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training import file_table
 from drumline.training.file_table import FileTable, Note
 

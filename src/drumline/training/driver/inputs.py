@@ -9,7 +9,7 @@ from drumline.data import resuming
 from drumline.data.block_stream import Plan
 from drumline.data.codes import Uses
 from drumline.errors import Error
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.checkpoints.format import Position
 from drumline.training.loader.messages import RowTicket
 from drumline.training.loader.plan import Shuffle

@@ -6,7 +6,7 @@ from drumline.data import resuming
 from drumline.data.block_stream import Plan
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import OLD_RUN
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.checkpoints.format import OLDEST_RESUMED
 from drumline.training.checkpoints.reader import CheckpointReader
 from drumline.training.loader.plan import Rules

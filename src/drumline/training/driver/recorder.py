@@ -9,7 +9,7 @@ from typing import NamedTuple
 from drumline.protocol.control_messages import Run
 from drumline.protocol.metric_history import MAX_NAME_LENGTH, NAMES_KEPT, MetricHistory, Series
 from drumline.protocol.status_messages import GangProgress, GetMetrics, RecordMetrics
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.driver.inputs import Inputs
 from drumline.training.driver.slow_steps import SlowStepRecord
 from drumline.training.driver.step_times import StepTimesRecord

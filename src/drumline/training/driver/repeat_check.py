@@ -9,7 +9,7 @@ from drumline.errors import GangFailedError
 from drumline.protocol.control_messages import GetSummaries, Run, StoreSummaries
 from drumline.protocol.types import Artifact
 from drumline.runtime.messages import Module
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training import repeats
 from drumline.training.messages import StepSummary
 from drumline.training.repeats import (

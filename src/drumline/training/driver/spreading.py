@@ -7,9 +7,9 @@ from collections.abc import Callable
 
 from drumline.errors import Error
 from drumline.protocol.move_messages import CouldSpread
-from drumline.runtime.groups import admission
+from drumline.runtime.leases.groups import admission
 from drumline.runtime.nodes.health import Trouble
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.driver.replicas.messages import SpreadOut
 
 LOOK_S = 0.5

@@ -17,7 +17,7 @@ from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
 from drumline.rpc.retry import every
 from drumline.runtime.nodes.health import Trouble
-from drumline.runtime.session import Session
+from drumline.runtime.session.session import Session
 from drumline.training.loader import chunks
 from drumline.training.loader.blocks import encode, encode_with_labels, read_note, retype
 from drumline.training.loader.labels import LAST_WITH_LABELS

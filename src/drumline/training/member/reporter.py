@@ -6,8 +6,8 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterator
 
-from drumline.linux import CoreWaits
 from drumline.protocol.status_messages import SlowCause
+from drumline.system.linux import CoreWaits
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.step_clock import StepClock

@@ -9,9 +9,9 @@ from typing import IO
 
 import numpy as np
 
-from drumline import encryption
 from drumline.errors import DataLostError
 from drumline.runtime.context import current_worker, in_worker
+from drumline.system import encryption
 
 
 class LocalCopy:

@@ -16,9 +16,9 @@ from drumline.control.records.etcd.client import peer_url
 from drumline.control.records.etcd.rejoin import History
 from drumline.control.records.interface import ControllerPeer, RecordsError, find_etcd
 from drumline.control.records.marker import marker_identity, place_marker
-from drumline.durable import make_folder, replace_file
 from drumline.rpc.certificates import Credentials
 from drumline.rpc.sockets import split_address
+from drumline.system.durable import make_folder, replace_file
 
 PR_SET_PDEATHSIG = 1
 SETTINGS = {

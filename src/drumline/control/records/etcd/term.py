@@ -10,7 +10,7 @@ import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
-from drumline.control import schema
+from drumline.control.machine import schema
 from drumline.control.records.digests import DamagedError, Digests
 from drumline.control.records.etcd.client import CALL_TIMEOUT_S, EtcdClient, EtcdError, KeyValue
 from drumline.control.records.etcd.rejoin import History

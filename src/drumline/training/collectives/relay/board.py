@@ -9,7 +9,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from drumline import linux
+from drumline.system import linux
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.relay.frames import STAMP_BYTES, Bytes
 from drumline.training.collectives.relay.spill import Spilled

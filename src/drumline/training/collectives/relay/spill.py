@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from drumline.encryption import ScratchFile
+from drumline.system.encryption import ScratchFile
 
 FILE_BYTES = 2**25
 

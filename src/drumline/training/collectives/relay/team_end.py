@@ -10,8 +10,8 @@ from time import perf_counter
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from drumline import linux
 from drumline.protocol.sum_tree import Tree
+from drumline.system import linux
 from drumline.training.collectives._loop import combine_tree
 from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.flags import FlagAgreement

@@ -17,7 +17,7 @@ from drumline.protocol.types import Lease
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
 from drumline.runtime.api import ActorHandle, exit_of, kill
-from drumline.runtime.groups import admission
+from drumline.runtime.leases.groups import admission
 from drumline.runtime.tasks.remote import ActorClass
 from drumline.training import messages
 from drumline.training.checkpoints.saver import Saver

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.exempt import is_exempt
 from drumline.training.member.carried.kinds import (
     CONTAINERS,

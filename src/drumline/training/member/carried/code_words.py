@@ -5,7 +5,7 @@ import gc
 import sys
 from types import FunctionType, ModuleType
 
-from drumline.runtime.code_names import nested_code
+from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.variables.recording import OwnModule
 
 

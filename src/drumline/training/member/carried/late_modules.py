@@ -5,8 +5,8 @@ from collections.abc import Callable, Hashable, Iterable
 from types import ModuleType
 from typing import Any
 
-from drumline.runtime.on_import import on_import
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
+from drumline.runtime.libraries.on_import import on_import
 from drumline.training.member.carried.kinds import contents
 
 

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from types import FunctionType, ModuleType
 from typing import Any
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.kinds import Globals, Kind, kind_of
 from drumline.training.member.carried.walk import Path, walk
 

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.code.serialization import ModulePickler
 from drumline.training.member.carried.kinds import contents, extras, kind_of
 from drumline.training.member.state import sealing
 

@@ -5,7 +5,7 @@ import threading
 import traceback
 from collections.abc import Container
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 
 
 def obstacle(declared: Container[threading.Thread]) -> str | None:

@@ -6,8 +6,8 @@ import platform
 import re
 import sys
 
-from drumline.linux import processor_kind, processor_model
 from drumline.storage.artifact_client import digest_of
+from drumline.system.linux import processor_kind, processor_model
 
 # The folders that installers leave. `importlib.metadata` would take longer than a member's whole start.
 _LIBRARY = re.compile(

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any
 
-from drumline.runtime.on_import import on_import
+from drumline.runtime.libraries.on_import import on_import
 from drumline.training.member.carried.kinds import count_as_fixed
 from drumline.training.member.determinism.compiled_shapes import limit_shapes
 

@@ -3,7 +3,7 @@
 from types import ModuleType
 from typing import Any, Literal
 
-from drumline.runtime.on_import import on_import
+from drumline.runtime.libraries.on_import import on_import
 
 # From when the generator is shared. Without data, nothing else tells set-up from a rank's own sampling.
 Sharing = Literal["from the start", "from the first parameter", "never"]

@@ -15,7 +15,7 @@ import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from drumline import seccomp
+from drumline.system import seccomp
 from drumline.training import file_table
 from drumline.training.file_table import Kind, Place, Turn, Use, Verdict, refusal_of
 from drumline.training.member.files import path_tests
@@ -341,7 +341,7 @@ class Judge:
     def _ask(self, method: str, *arguments: object) -> Any:
         """If the driver cannot be reached, this process ends, and the member with it."""
         from drumline.errors import Error
-        from drumline.runtime.session_calls import call_at
+        from drumline.runtime.session.session_calls import call_at
 
         try:
             return call_at(

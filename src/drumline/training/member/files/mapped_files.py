@@ -14,9 +14,9 @@ from typing import Any
 
 import numpy as np
 
-from drumline import linux
 from drumline.errors import ResumeError
-from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.session.session_calls import call_in_session
+from drumline.system import linux
 from drumline.training import written_files
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import arrays, mappings

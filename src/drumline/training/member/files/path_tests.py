@@ -3,7 +3,7 @@
 import ctypes
 import os
 
-from drumline import linux, seccomp
+from drumline.system import linux, seccomp
 
 CALLS = "stat", "lstat", "newfstatat", "statx", "access", "faccessat", "faccessat2"
 _EMPTY_PATH, _BASIC_STATS = 0x1000, 0x7FF

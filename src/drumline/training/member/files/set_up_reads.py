@@ -5,7 +5,7 @@ from types import FrameType
 
 from xxhash import xxh3_64
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried import mappings
 from drumline.training.member.files.judge import digest_of
 

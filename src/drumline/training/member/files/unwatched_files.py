@@ -9,8 +9,8 @@ from pathlib import Path
 from types import FrameType
 
 import drumline
+from drumline.runtime.code.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.context import current_worker
-from drumline.runtime.ownership import PYTHONS_FOLDERS, is_users
 
 # Single files in /dev/shm are how processes share memory. A container may have the user's in /usr/src.
 _SYSTEM = (
@@ -58,7 +58,7 @@ def is_for_a_tool(frame: FrameType | None, is_change: bool) -> bool:
             return True
         if module.startswith("drumline"):
             return is_change and module.startswith(
-                ("drumline.data.", "drumline.storage.", "drumline.durable")
+                ("drumline.data.", "drumline.s3.", "drumline.storage.", "drumline.system.durable")
             )
         frame = frame.f_back
     return False

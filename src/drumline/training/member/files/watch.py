@@ -11,12 +11,13 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
-from drumline import durable, linux
 from drumline.errors import GangFailedError
+from drumline.runtime.code.ownership import PYTHONS_FOLDERS
 from drumline.runtime.context import current_worker, goes_with_the_job
-from drumline.runtime.ownership import PYTHONS_FOLDERS
-from drumline.runtime.session_calls import call_in_session
+from drumline.runtime.session.session_calls import call_in_session
 from drumline.runtime.watch import supervisor
+from drumline.system import durable, linux
+from drumline.system.unwatched import unwatched
 from drumline.training import file_table
 from drumline.training.checkpoints.format import Position
 from drumline.training.member.carried import mappings
@@ -27,7 +28,6 @@ from drumline.training.member.files.mailbox import HEAD_BYTES, Mailbox, Terms
 from drumline.training.member.files.open_files import Buffers, open_files
 from drumline.training.member.files.set_up_reads import SetUpReads
 from drumline.training.messages import Launch
-from drumline.unwatched import unwatched
 
 MOST_LOOKS, FEWEST_LOOKS_OF_A_RANK = 4096, 16  # So that the driver's work does not grow with the data.
 _LISTINGS = "os.listdir", "os.scandir"

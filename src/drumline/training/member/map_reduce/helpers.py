@@ -11,7 +11,7 @@ from collections.abc import Callable
 from time import monotonic
 from typing import Any, NamedTuple, NoReturn
 
-from drumline import linux
+from drumline.system import linux
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.waiting import SPIN_S, Waiting
 from drumline.training.member.map_reduce.memory import UnmirroredError

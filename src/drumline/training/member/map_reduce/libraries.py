@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.library_settings import NEWEST_LISTED, SETTINGS
 from drumline.training.member.carried.bytecode import global_names, imported_names
 from drumline.training.member.carried.kinds import CACHE, Kind, kind_of, native_base

@@ -4,7 +4,7 @@ import contextlib
 import os
 from collections.abc import Sequence
 
-from drumline import linux
+from drumline.system import linux
 
 
 class FileLease:

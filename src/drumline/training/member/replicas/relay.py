@@ -4,11 +4,11 @@ import gc
 import os
 import traceback
 
-from drumline.linux import boot_s
 from drumline.protocol.node_messages import RESET_EXIT_CODE
 from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.context import current_worker
+from drumline.system.linux import boot_s
 from drumline.training.collectives.connect import Listener
 from drumline.training.collectives.relay.loop import Relay
 from drumline.training.collectives.relay.reports import Report

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import STATELESS
 from drumline.training.collectives.pickling import dumps

@@ -4,7 +4,7 @@ import os
 import sys
 import traceback
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 
 PREFIX = "os.environ."
 _BETWEEN = "os", "collections.abc", "drumline.training.member.state.variables", __name__

@@ -12,8 +12,8 @@ from inspect import CO_VARARGS, CO_VARKEYWORDS
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from drumline.runtime.code_names import nested_code
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.code_names import nested_code
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried import bytecode
 from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.set_up.record import Record

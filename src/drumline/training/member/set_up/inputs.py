@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterable, Iterator
 from types import CodeType
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.set_up.loop_code import LoopCode
 

@@ -12,10 +12,10 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
+from drumline.runtime.code.ownership import is_installed_name
 from drumline.runtime.context import current_worker
 from drumline.runtime.messages import FindModule
-from drumline.runtime.ownership import is_installed_name
-from drumline.runtime.session_calls import call_patiently
+from drumline.runtime.session.session_calls import call_patiently
 from drumline.training.member.carried.bytecode import imported_names
 from drumline.training.member.carried.kinds import Globals
 from drumline.training.repeats import digest_of_code

@@ -11,7 +11,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried import bytecode
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals

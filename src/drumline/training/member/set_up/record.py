@@ -17,8 +17,8 @@ import numpy as np
 import polars as pl
 from xxhash import xxh3_64_hexdigest
 
-from drumline.runtime.ownership import is_users
-from drumline.runtime.serialization import ModulePickler
+from drumline.runtime.code.ownership import is_users
+from drumline.runtime.code.serialization import ModulePickler
 from drumline.runtime.variables.declarations import PER_PROCESS
 from drumline.runtime.variables.recording import OwnModule
 from drumline.training.member.carried import arrays, instances, mappings

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from drumline.errors import GangFailedError
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.arrays import memory_of
 from drumline.training.member.carried.digests import ArrayDigests, numbers_in
 from drumline.training.member.carried.frames import calls_below, read_variables

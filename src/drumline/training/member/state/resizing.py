@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from drumline.errors import ResumeError
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried import random_states

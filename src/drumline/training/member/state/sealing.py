@@ -9,8 +9,8 @@ from typing import Any, NoReturn
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from drumline.encryption import GIVEN_UP, OLD_TOKEN_VARIABLE, old_tokens
 from drumline.errors import ResumeError
+from drumline.system.encryption import GIVEN_UP, OLD_TOKEN_VARIABLE, old_tokens
 
 _CHUNK_BYTES = 8 * 2**20  # The cipher takes less than 2 GiB at once.
 _ASK = (

@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.api import IN_FORMAT_6, SETTINGS, Setting
 from drumline.training.member.carried import random_states
 from drumline.training.member.determinism import libc_random

@@ -13,7 +13,7 @@ import traceback
 
 import msgspec
 
-from drumline.runtime.ownership import is_users
+from drumline.runtime.code.ownership import is_users
 from drumline.training.member.state import sealing
 
 set_by_imports: dict[str, tuple[str, str]] = {}  # By name: the library's module, and the value that it gave.

@@ -1,0 +1,1 @@
+"""Jobs, their attempts, their keys and their logs."""

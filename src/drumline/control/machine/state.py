@@ -1,0 +1,102 @@
+"""The parts of one term's state, which the controller's services share."""
+
+from collections.abc import Callable, Mapping
+
+from drumline.control.jobs.calls import CallNotes
+from drumline.control.jobs.jobs import Jobs
+from drumline.control.jobs.kept_logs import KeptLogs
+from drumline.control.jobs.keys import Keys
+from drumline.control.jobs.series import Series
+from drumline.control.machine import schema
+from drumline.control.machine.history import EventLog
+from drumline.control.machine.outbox import Outbox
+from drumline.control.nodes.membership import Membership
+from drumline.control.runs.archive import Archive
+from drumline.control.runs.confirming import Confirming
+from drumline.control.runs.copies import Copies
+from drumline.control.runs.generations import Generations
+from drumline.control.runs.runs import Runs
+from drumline.control.scheduling.allocator import Allocator
+
+TERM_IDS_KEPT = 32
+
+
+class ClusterState:
+    """Builds each part from its stored records. `in_doubt` says that those may not be the newest."""
+
+    def __init__(
+        self,
+        term: int,
+        outbox: Outbox,
+        stored: Mapping[str, bytes],
+        in_doubt: bool,
+        nonce: str,
+        wall_clock: Callable[[], float],
+    ) -> None:
+        self.outbox, self.cluster = outbox, outbox.cluster
+        self._store_term, self.term_id = term, nonce
+        self.term = term = self._record_term()
+        self.events = events = EventLog(outbox, schema.load(stored, schema.EventRecord), wall_clock)
+        self.membership = nodes = Membership(outbox, events, schema.load(stored, schema.NodeRecord), in_doubt)
+        self.allocator = Allocator(outbox, nodes, lease_prefix=f"{term}.{nonce[:6]}")
+        self.copies = copies = Copies(outbox, nodes, self.allocator.table, term)
+        self.jobs = jobs = Jobs(outbox, events, nodes, copies, schema.load(stored, schema.JobRecord))
+        self.keys = Keys(outbox, schema.load(stored, schema.KeyRecord))
+        for job in jobs.all.values():
+            if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
+                self.keys.keep(job.record)
+        self.series = Series(jobs, self.keys)
+        jobs.on_new_key = self.keys.check_new
+        self.archive = Archive(outbox, stored, wall_clock)
+        self.logs = KeptLogs(outbox, schema.load(stored, schema.OutputRecord))
+        self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
+        runs = schema.load(stored, schema.RunRecord)
+        forgotten = next(iter(schema.load(stored, schema.ForgottenRecord)), schema.ForgottenRecord("runs"))
+        self.runs = Runs(outbox, events, nodes, self.generations, copies, jobs, self.archive, runs, forgotten)
+        self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
+        copies.confirm = self.confirming.confirm
+        self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
+        self.calls.on_note = nodes.note_deed
+        jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
+        self.allocator.pools.priority_of = jobs.priority_of
+        jobs.on_retry = self._prepare_retry
+
+    def skip_term(self, seen: int) -> None:
+        """Go on under a higher number than this one, once that is durable."""
+
+        def rise() -> None:
+            self.term = self.copies.term = term
+
+        self.cluster.terms_skipped = max(self.cluster.terms_skipped, seen + 1 - self._store_term)
+        term = self._record_term()
+        self.outbox.when_durable(rise)
+
+    def _record_term(self) -> int:
+        term, cluster = self._store_term + self.cluster.terms_skipped, self.cluster
+        cluster.term_ids = dict(sorted((cluster.term_ids | {term: self.term_id}).items())[-TERM_IDS_KEPT:])
+        self.outbox.save(cluster)
+        return term
+
+    def _prepare_retry(self, job: str) -> None:
+        self.runs.prepare_retry(job, self.calls.indices(job))
+        self.archive.clear_running_tasks(job)
+
+    def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
+        self.allocator.pools.close_job(job.id)
+        self.runs.attempt_over(job, reason)
+        if job.state != "cancelled":
+            self.archive.clear_running_tasks(job.id)
+        if job.state != "running":
+            if not job.may_go_on:
+                self.keys.keep(job)
+                self.calls.forget(job.id)
+            self.archive.store_stages(job.id)
+            if job.program:
+                self.membership.note_deed()
+
+    def _forget_job(self, job: schema.JobRecord) -> None:
+        if not job.may_go_on or self.calls.indices(job.id):  # Else it had done nothing that is kept.
+            self.keys.keep(job)
+        self.calls.forget(job.id)
+        self.runs.forget_job(job.id)
+        self.logs.forget(job.id)

@@ -1,0 +1,268 @@
+"""The status that the command line and the dashboard show."""
+
+from collections.abc import Callable
+from statistics import median_high, median_low
+
+from drumline.control.jobs.jobs import Job
+from drumline.control.machine.history import summary_of
+from drumline.control.machine.schema import NodeRecord, RunRecord
+from drumline.control.machine.state import ClusterState
+from drumline.control.nodes.membership import NODES_NAMED
+from drumline.control.runs.generations import GangRun
+from drumline.control.scheduling.demand import Demand
+from drumline.control.scheduling.step_model import Candidate
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S
+from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.status_messages import (
+    ControllerStatus,
+    GangState,
+    GangStatus,
+    GetMetrics,
+    GetTraceback,
+    JobStatus,
+    MemberStatus,
+    NodeStatus,
+    RecordMetrics,
+    ReportProgress,
+    Status,
+)
+
+SHORTAGES = {
+    "disk": "disk space on node {node}, whose store is full",
+    "store": "room in the store of node {node}, which is spilling",
+}
+# The slowest rank is named if its rows and work exceed the median rank's by this share of a step.
+SLOWEST_MARGIN = 0.1
+OLD_REPORT_S = 5.0  # A program reports four times a second.
+
+
+class StatusBoard:
+    """Builds the cluster's status from the other parts, and takes programs' progress reports."""
+
+    def __init__(self, state: ClusterState) -> None:
+        self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
+        self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
+        self._outbox, self.demand = state.outbox, Demand(state)
+        self.controllers: Callable[[], list[ControllerStatus]] = list
+        self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
+
+    def report(self, request: ReportProgress) -> None:
+        job = self._jobs.current(request.caller)
+        job.waiting_for, job.reported_at = request.progress.waiting_for, self._outbox.now
+        is_training = any(
+            gang.record.state == "open" and not gang.record.is_group
+            for gang in self._runs.of_job(job.record.id)
+        )
+        job.standstill.note_report(request.progress, is_training)
+        self._archive.note_stages(request.caller.job, request.progress.stages)
+        for progress in request.progress.gangs:
+            gang = self._runs.all.get(progress.run)
+            if gang and gang.record.job == request.caller.job:
+                self._archive.note_progress(progress, has_ended=gang.record.state != "open")
+
+    def record_metrics(self, request: RecordMetrics) -> None:
+        record = self._runs.checked(request.caller, request.run).record
+        self._archive.note_metrics(record.id, request.change, has_ended=record.state != "open")
+
+    def metrics(self, request: GetMetrics) -> MetricHistory:
+        return self._archive.metrics(self._runs.get(request.run).record.id)
+
+    def traceback(self, request: GetTraceback) -> str:
+        if job := self._jobs.all.get(request.id):  # Not its last run's error, which it may have handled.
+            return job.record.traceback
+        return self._runs.get(request.id).record.error or ""
+
+    def status(self, held_for: Callable[[str], str | None] | None) -> Status:
+        """`held_for` says for what the controller is holding back a job."""
+        lacking = self._shortages()
+        whole = ((info, info.slots) for info in self._membership.infos())
+        measured = {node.id: node for node in self._membership.candidates(whole, 1)}
+        known = [record for record in self._membership.records.values() if record.state != "removed"]
+        spare = self.demand.spare_nodes(wanted := self.demand.slots_wanted())
+        return Status(
+            self.controllers(),
+            [self._node(record, measured.get(record.id), record.id in spare) for record in known],
+            [
+                self._job(job, (held_for and held_for(id)) or lacking.get(id))
+                for id, job in self._jobs.all.items()
+            ],
+            [self._gang(gang) for gang in self._runs.all.values()],
+            slots_wanted=wanted,
+        )
+
+    def waiting_for(self, job: Job, held_for: Callable[[str], str | None]) -> str | None:
+        return held_for(job.record.id) or self._shortages().get(job.record.id) or self._waiting_for(job)
+
+    def _shortages(self) -> dict[str, str]:
+        return {
+            job: SHORTAGES[shortage].format(node=id)
+            for id, member in self._membership.live.items()
+            for job, shortage in member.shortages.items()
+        }
+
+    def _node(self, record: NodeRecord, measured: Candidate | None, is_spare: bool) -> NodeStatus:
+        info, member = record.info, self._membership.live.get(record.id)
+        machine = self._allocator.table.machines.get(record.id)
+        # While revoked leases run out their grace, a slot has two holders.
+        used = min(info.slots, sum(held.occupied for held in machine.leases.values())) if machine else 0
+        return NodeStatus(
+            id=record.id,
+            state="alive" if member else "dead",
+            draining=bool(member and record.drain),
+            trouble=self._shunning(record.id) or self._membership.trouble(record.id),
+            spare=is_spare,
+            pid=record.pid,
+            dir=record.dir,
+            address=info.address,
+            zone=info.zone or None,
+            slots=info.slots,
+            slots_used=used,
+            store_capacity=info.store_capacity,
+            store_bytes=member.store_bytes if member else 0,
+            spilled_bytes=member.spilled_bytes if member else 0,
+            spare_memory_bytes=member.spare_memory_bytes if member else None,
+            free_disk_bytes=member.free_disk_bytes if member else None,
+            worker_memory_bytes=member.worker_memory_bytes if member else None,
+            processor=measured.processor if measured else None,
+            slowness=measured.slowness if measured else None,
+            round_trip_s=median_high(map(measured.round_trip_s, measured.round_trips)) if measured else None,
+        )
+
+    def _shunning(self, node: str) -> str | None:
+        member = self._membership.live.get(node)
+        for caller, cause in member.health.shunned_by.items() if member else ():
+            job = self._jobs.all.get(caller.job)
+            if job and job.record.state == "running" and job.record.attempt == caller.attempt:
+                return f"job {caller.job} shuns it: {cause}"
+        return None
+
+    def _job(self, job: Job, obstacle: str | None) -> JobStatus:
+        record = job.record
+        return JobStatus(
+            id=record.id,
+            name=record.name,
+            state=record.state,
+            node=record.node,
+            attempt=record.attempt,
+            attempt_nodes=list(record.attempt_nodes),
+            exit_code=record.exit_code,
+            waiting_for=(obstacle or self._waiting_for(job)) if record.state == "running" else None,
+            stages=self._archive.stages(record.id),
+            error=record.error,
+            started_at=record.started_at,
+            ended_at=record.last_heard_at or record.ended_at,
+            retried_at=record.retried_at,
+            key=record.user_key,
+            series=record.series or None,
+            priority=record.priority,
+            timed_out=record.timed_out,
+            lacks_program=self._jobs.lacks_program(record),
+            first_attempt=record.first_attempt,
+            restarts=sum(each not in record.clean_ends for each in range(len(record.attempt_nodes) - 1)),
+            is_submitted=record.program is not None,
+        )
+
+    def _waiting_for(self, job: Job) -> str | None:
+        record, queue = job.record, self._allocator.queue
+        if ahead := self._jobs.open_in_series(record.series, before=record):
+            return f"job {ahead[-1].id}, which comes before it in the series {record.series}"
+        if silent := self._membership.splits.may_be_at_work:
+            return (
+                f"silent nodes to end their work ({', '.join(sorted(silent)[:NODES_NAMED])}), "
+                f"for up to {LEADER_TIMEOUT_S:g} s: so many are silent that the network may be split"
+            )
+        if record.program and not record.node:
+            return "a machine that holds its program"
+        if silence_s := self._silence_s(job):
+            return f"its program, which has not reported for {silence_s:.0f} s"
+        for gang in self._runs.of_job(record.id):
+            if ticket := queue.tickets.get(gang.record.id):
+                return queue.waiting_for(ticket)
+        wait = self._allocator.pools.waiting_for(record.id) or job.waiting_for
+        return ", and for ".join(filter(None, [wait, job.standstill.cause(self._outbox.now)])) or None
+
+    def _silence_s(self, job: Job) -> float:
+        """0 while its reports are current, or it has no program that would send any."""
+        if job.driver is None or job.reported_at is None:
+            return 0
+        return age_s if (age_s := self._outbox.now - job.reported_at) > OLD_REPORT_S else 0
+
+    def _end_of(self, run: RunRecord) -> float | None:
+        """The record has the latest time at which it may have run, which a resume goes by."""
+        last_heard_at = job.record.last_heard_at if (job := self._jobs.all.get(run.job)) else None
+        if run.ended_at and last_heard_at:
+            return max(min(run.ended_at, last_heard_at), run.started_at or 0)
+        return run.ended_at
+
+    def _gang(self, gang: GangRun) -> GangStatus:
+        record, queue = gang.record, self._allocator.queue
+        generation, ticket = max(record.current, 0), queue.tickets.get(record.id)
+        progress = self._archive.progress(record.id)
+        is_fresh = progress.generation == generation
+        reported = {member.rank: member for member in progress.members if is_fresh}
+        members = [
+            reported.get(rank, MemberStatus(rank, held.lease.node))
+            for rank, held in sorted(gang.members.items())
+        ]
+        state: GangState
+        if record.state != "open":
+            state, members = "cancelled" if record.cancelled else record.state, list(reported.values())
+        else:
+            state = "running" if record.live else "reserving" if ticket and ticket.machines else "queued"
+        artifact = record.saved and (self._copies.recorded(record.id) or self._copies.recorded(gang.resumed))
+        # What stands when a job ends is its result, which is shown with the holders that it has.
+        is_saving = record.is_unconfirmed if record.job in self._jobs.running else record.may_be_withdrawn
+        saving = artifact if is_saving and artifact != record.confirmed else None
+        if saving or (artifact and artifact.generation in record.withdrawn):
+            artifact = record.confirmed if record.is_unconfirmed else record.saved
+        holders = self._copies.nodes_of(artifact) if artifact else []
+        if saving and artifact and artifact.owner == record.id:
+            holders = self._copies.earlier_holders(record.id)
+        if record.may_be_withdrawn and state == "finished":
+            state = "running"
+        is_moving = state == "running" and is_fresh and not progress.stall
+        silent_s = self._silence_s(self._jobs.all[record.job]) if record.state == "open" else 0
+        is_moving = is_moving and not silent_s
+        return GangStatus(
+            run=record.id,
+            job=record.job,
+            name=record.name,
+            state=state,
+            generation=generation,
+            epoch=progress.epoch,
+            step=max(progress.step if is_fresh else 0, artifact.step if artifact else 0),
+            saved_step=artifact.step if artifact else None,
+            saved_on=holders,
+            saving_step=saving.step if saving else None,
+            is_from_backup=self.is_in_backup(record),
+            is_deleted=record.deleted,
+            ranked_at=record.ranked_at,
+            slots_needed=ticket.slots if ticket else record.size * record.slots_per_worker,
+            slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
+            members=members,
+            metrics=progress.metrics,
+            move=progress.move,
+            epochs=progress.epochs,
+            started_at=record.started_at,
+            ended_at=self._end_of(record),
+            error=record.error and summary_of(record.error),
+            stall=progress.stall if state == "running" and is_fresh else None,
+            rows_per_s=progress.rows_per_s if is_moving else None,
+            left_s=progress.left_s if is_moving else None,
+            idle_s=progress.idle_s if is_moving else None,
+            recent=progress.recent if is_moving else None,
+            silent_s=silent_s or None,
+            overall=progress.overall,
+            nodes=progress.nodes,
+            slow_steps=progress.slow_steps,
+            slowest_rank=None if progress.stall or progress.idle_s else slowest_rank(members),
+        )
+
+
+def slowest_rank(members: list[MemberStatus]) -> int | None:
+    times = {member.rank: member.recent for member in members if member.recent}
+    if not times:
+        return None
+    rank = max(times, key=lambda each: times[each].own_s)
+    lead_s = times[rank].own_s - median_low(each.own_s for each in times.values())
+    return rank if lead_s > SLOWEST_MARGIN * times[rank].total_s else None

@@ -1,0 +1,1 @@
+"""Which nodes are alive, healthy or draining."""

@@ -1,0 +1,1 @@
+"""Runs, their generations, and the commits and copies of their checkpoints."""

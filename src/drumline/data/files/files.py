@@ -1,0 +1,414 @@
+"""The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
+
+import copy
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain, groupby, islice
+from typing import Any, Self
+
+import msgspec
+import polars as pl
+import polars.selectors as cs
+
+from drumline.data.files.hive import (
+    check_dates,
+    folder_of,
+    has_short_years,
+    partition_of,
+    partition_schema,
+    partition_values,
+)
+from drumline.data.files.listing import Listing, Portion, cut
+from drumline.data.files.named_partitions import last_partitions
+from drumline.data.files.open_writers import OpenWriters
+from drumline.data.files.ranges import WHOLE_BYTES
+from drumline.data.files.written_names import written_by
+from drumline.data.formats.drift import OnlyNulls, says_nothing, spelled_as
+from drumline.data.formats.interface import Format, ReadRequest
+from drumline.data.formats.times import SHORT_YEARS
+from drumline.data.logical.expressions import has_function, tests_of_keys
+from drumline.data.sources.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
+from drumline.errors import InputError, PlanError
+from drumline.places.storage import File, Storage
+from drumline.runtime.context import in_worker
+from drumline.s3.client import REQUESTS_AT_ONCE
+
+SAMPLING_THREADS = 5
+SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
+NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
+
+
+@dataclass(frozen=True)
+class SchemaOptions:
+    schema: Mapping[str, Any] | None
+    overrides: Mapping[str, Any] | Sequence[Any] | None
+    sampled_files: int
+    hive_partitioning: bool | None
+    hive_schema: Mapping[str, Any] | None
+    path_column: str | None
+
+
+class FileSource:
+    """Owns the listing and the schema of one reader call. Every file is read with that schema, or refused."""
+
+    fixed_blocks = False
+
+    def __init__(
+        self, listing: Listing, format: Format, options: SchemaOptions, refuses_open: bool = False
+    ) -> None:
+        self._refuses_open = refuses_open and listing.storage.is_local
+        self._listing, self.storage, self.format = listing, listing.storage, format
+        self.operator = self.identity = format.operator
+        self._path_column, self.is_columnar = options.path_column, format.is_columnar
+        files, roots = listing.files()
+        hive: dict[str, Any] = {}
+        folders = []
+        if options.hive_partitioning is not False:
+            folders = sorted({_folder(file) for file in files})
+            hive = partition_schema(folders, None if options.hive_partitioning else roots)
+        if options.schema is not None and options.overrides is not None:
+            raise PlanError(f"{format.operator}: pass schema= or schema_overrides=, not both.")
+        if options.sampled_files < 1:
+            raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
+        declared = None if options.schema is None else dict(pl.Schema(options.schema))
+        self.sampled_files: list[File] = []
+        self.short_years: set[str] = set()  # The guessed texts that release 0.4.0 misread as dates.
+        self._reads_folders = options.hive_partitioning is not False
+        # Whoever wrote a partition, its folder says what its rows have for a key that other files hold.
+        own = {name for each in folders if self.is_columnar for name in last_partitions(each)}
+        named = {*hive, *(key for name in own for key in partition_of(name))}
+        sampled, found = self._find_columns(files, declared, hive, named, options)
+        self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
+        chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
+        chosen |= options.hive_schema or {}
+        self._folder_keys = named & self._stored.keys()
+        asked = {
+            key: each
+            for key, each in pl.Schema(options.hive_schema or {}).items()
+            if key in self._folder_keys
+        }
+        # A column that the files really hold keeps its type.
+        noted = self.format.noted_keys(self.storage, self.sampled_files) if asked else ()
+        retyped = {key: dtype for key, dtype in asked.items() if key in noted}
+        sampled, found, self._stored = sampled | retyped, found | retyped, self._stored | retyped
+        check_dates(
+            folders, {key: hive[key] for key in hive if key not in chosen and key not in self._stored}
+        )
+        # The columns that come from the folders' names.
+        self.hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        texts = (name for name, dtype in self.hive.items() if dtype == pl.String and name not in chosen)
+        self.short_years |= {name for name in texts if has_short_years(folders, name)}
+        by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
+        self.guessed = [name for name in list(self._stored)[by_place:] if name not in chosen]
+        columns = found | self.hive
+        if unknown := [name for name in chosen if name not in columns]:
+            raise PlanError(f"{format.operator}: there is no column {unknown[0]!r} among {list(columns)}.")
+        if self._path_column in columns:
+            raise PlanError(f"{format.operator}: there is already a column {self._path_column!r}.")
+        self.schema = pl.Schema(columns | ({self._path_column: pl.String} if self._path_column else {}))
+        # For fingerprints, which so stay those of runs that began before further files were searched.
+        self.sampled_schema = pl.Schema({n: sampled.get(n) or dtype for n, dtype in self.schema.items()})
+        more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
+        self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
+        self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
+
+    @property
+    def listing(self) -> Listing:
+        return self._listing
+
+    @property
+    def named_paths(self) -> Sequence[str]:
+        """The paths, folders and globs that the reader was given. Executors lack them."""
+        return self._listing.named
+
+    def versions_in(self, pinned: bytes) -> bytes:
+        """The inodes or ETags of those files, as this process last listed them."""
+        return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
+
+    def _find_columns(
+        self,
+        files: list[File],
+        declared: dict[str, Any] | None,
+        hive: Mapping[str, Any],
+        named: Collection[str],
+        options: SchemaOptions,
+    ) -> tuple[dict[str, Any], dict[str, Any]]:
+        """The files' columns, by the samples and after any search for the types that those lack.
+
+        A declared one that comes from the folder names has None for a type.
+        """
+        in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
+        count = 1 if declared else options.sampled_files
+        others = _spread(files, options.sampled_files)
+        spread = list(islice(others, options.sampled_files))
+        self.format = self.format.suited_to(self.storage, spread, in_files or ())
+        samples = self._samples(chain(spread, others), count, in_files)
+        first = next(iter(samples.values()), {})
+        if declared:
+            found = {
+                name: None if name in hive and name not in first else declared[name] for name in declared
+            }
+            return found, found
+        if not samples:
+            raise InputError(
+                f"{files[0].path}: the input is empty, so its columns are unknown. Pass schema=."
+            )
+        overrides = options.overrides or {}
+        if not isinstance(overrides, Mapping):
+            overrides = dict(zip(first, overrides, strict=False))
+        chosen = pl.Schema(overrides)
+        samples = {
+            path: dict(zip(spelled_as(own, chosen), own.values(), strict=True))
+            for path, own in samples.items()
+        }
+        samples = {path: {name: chosen.get(name, own[name]) for name in own} for path, own in samples.items()}
+        evidence = (
+            each for own in samples.values() for each in own.items() if isinstance(each[1], frozenset)
+        )
+        self.short_years = {name for name, kinds in evidence if SHORT_YEARS in kinds}
+        merged = self.format.rules.merge(_with_folder_keys(samples, named))
+        searched = {}
+        for name in merged if self.is_columnar else ():
+            by_path = {path: own[name] for path, own in samples.items() if name in own}
+            if name not in chosen and all(map(says_nothing, by_path.values())):
+                searched[name] = by_path
+        merged = {
+            name: self.format.unknown_type if dtype == pl.Null else dtype for name, dtype in merged.items()
+        }
+        if self.format.rules.missing == "insert":
+            merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
+        if not searched:
+            return merged, merged
+        further = islice(_spread(files, SEARCHED_FOOTERS), SEARCHED_FOOTERS)
+        return merged, merged | self._search_types(searched, (f for f in further if f.path not in samples))
+
+    def _search_types(self, unknown: dict[str, dict[str, Any]], files: Iterator[File]) -> dict[str, Any]:
+        """Adds to each column's samples the files that store it as another type, until one has values."""
+        pending = dict(unknown)
+
+        def types_in(file: File, declared: Mapping[str, Any] | None = unknown) -> dict[str, Any]:
+            with suppress(InputError):  # It is reported if it is read.
+                own = self.format.sample(self.storage, file, declared)
+                return dict(zip(spelled_as(own, unknown), own.values(), strict=True))
+            return {}
+
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as pool:
+            each: Any = map if self.storage.is_local else pool.map
+            while pending and (taken := list(islice(files, REQUESTS_AT_ONCE))):
+                for file, stored in zip(taken, each(types_in, taken), strict=True):
+                    for name in pending.keys() & stored.keys():
+                        if stored[name] in [
+                            e.dtype if isinstance(e, OnlyNulls) else e for e in pending[name].values()
+                        ]:
+                            continue
+                        sampled = pending[name][file.path] = types_in(file, None).get(name, pl.Null())
+                        if not isinstance(sampled, OnlyNulls) and not says_nothing(sampled):
+                            del pending[name]
+        return {name: self.format.rules.common_type(name, by_path) for name, by_path in unknown.items()}
+
+    def _samples(
+        self, files: Iterator[File], count: int, declared: Mapping[str, Any] | None
+    ) -> dict[str, dict[str, Any]]:
+        """By path, of the first so many files that are not empty."""
+        samples: dict[str, dict[str, Any]] = {}
+        sample = partial(self.format.sample, self.storage, declared=declared)
+        with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
+            # Footers take too little time to gain from threads.
+            each: Any = map if self.is_columnar else pool.map
+            while taken := list(islice(files, count - len(samples))):
+                found = zip(taken, each(sample, taken), strict=True)
+                self.sampled_files += taken
+                samples |= {file.path: columns for file, columns in found if columns}
+        return samples
+
+    def retyped(self, types: Mapping[str, Any]) -> Self:
+        """The same files, read with these types."""
+        other = copy.copy(self)
+        other._stored, other.schema = self._stored | dict(types), pl.Schema({**self.schema, **types})
+        return other
+
+    def for_executors(self) -> Self:
+        reader = copy.copy(self)
+        del reader._listing  # It may name 100,000 paths.
+        reader.sampled_files = []
+        return reader
+
+    def pin(self) -> bytes:
+        pinned = self._listing.pin()
+        if in_worker():
+            self._listing.check_in_worker(pinned)
+        return pinned
+
+    def some_latest_files(self) -> list[File]:
+        """Of the last query's files: one of each write, and in case of other names a few and the newest."""
+        if not (files := self._listing.latest_files()):
+            return self.sampled_files
+        newest = max(files, key=lambda file: file.modified_ns)
+        by_write = {written_by(file.path): file for file in files}
+        spread = islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS)
+        return list(dict.fromkeys([*spread, newest, *by_write.values()]))
+
+    def other_latest_files(self) -> list[File]:
+        """Those for which none of `some_latest_files` speaks, since their names do not tell their write."""
+        some, files = set(self.some_latest_files()), self._listing.latest_files() or ()
+        return [file for file in files if not written_by(file.path) and file not in some]
+
+    def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
+        return cut(self._listing.pinned_files(pinned), target_bytes) or [Split(0, [])]
+
+    def refuse_losses(self, pinned: bytes, predicate: pl.Expr | None) -> None:
+        """Raises if a scan with this filter would have read a partition that is gone."""
+        for loss in self._listing.losses_at(pinned) if self.is_columnar else ():
+            own = partition_of("/".join(last_partitions(loss.folder)))
+            keys = {key: self.schema[key] for key in own if key in self.schema and self._reads_folders}
+            with suppress(InputError, pl.exceptions.PolarsError):
+                values = pl.DataFrame(partition_values(loss.folder, keys))
+                if (tests := tests_of_keys(predicate, keys)) and values.filter(tests).is_empty():
+                    continue
+            raise InputError(loss.complaint)
+
+    def scanned_for(self, predicate: pl.Expr | None) -> Self:
+        other = copy.copy(self)
+        other._listing = self._listing.scanned_for(predicate)
+        return other
+
+    def read(
+        self,
+        splits: Sequence[Split],
+        columns: Sequence[str] | None,
+        predicate: pl.Expr | None,
+        tally: Tally,
+        options: ScanOptions = PLAIN_SCAN,
+    ) -> Generator[pl.DataFrame, None, None]:
+        names = list(self.schema if columns is None else columns)
+        portions = [portion for split in splits for portion in split.place]
+        is_empty = True
+        for frame in _coalesce(self._read(portions, names, predicate, tally, options)):
+            is_empty = False
+            yield frame
+        if is_empty:
+            yield pl.DataFrame(schema={name: self.schema[name] for name in names})
+
+    def portions_to_fetch(
+        self, splits: Sequence[Split], predicate: pl.Expr | None, options: ScanOptions
+    ) -> list[Portion]:
+        """Those of which `read` will want every byte."""
+        portions: list[Portion] = [portion for split in splits for portion in split.place]
+        if self.is_columnar:
+            portions = [portion for portion in portions if portion.file.size <= WHOLE_BYTES]
+        if tests := self._folder_tests(predicate, options):
+            folders = dict.fromkeys(_folder(portion.file) for portion in portions)
+            wanted = {
+                each
+                for each in folders
+                if pl.DataFrame(partition_values(each, self.hive)).filter(tests).height
+            }
+            portions = [portion for portion in portions if _folder(portion.file) in wanted]
+        return portions
+
+    def through(self, storage: Storage) -> Self:
+        other = copy.copy(self)
+        other.storage = storage
+        return other
+
+    def _folder_tests(self, predicate: pl.Expr | None, options: ScanOptions) -> list[pl.Expr]:
+        return tests_of_keys(predicate, self.hive) + [
+            cs.by_name(keys.column).to_physical().is_between(keys.low, keys.high)
+            for keys in options.key_ranges
+            if keys.column in self.hive
+        ]
+
+    def _read(
+        self,
+        portions: list[Portion],
+        columns: list[str],
+        predicate: pl.Expr | None,
+        tally: Tally,
+        options: ScanOptions,
+    ) -> Iterator[pl.DataFrame]:
+        used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
+        needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
+        tests = self._folder_tests(predicate, options)
+        calls_function = predicate is not None and has_function(predicate)
+        writers = OpenWriters()
+
+        def origin(portion: Portion) -> tuple[str, str]:
+            folder = _folder(portion.file) if self.hive else ""
+            return folder, portion.file.path if self._path_column in used else ""
+
+        for (folder, path), run in groupby(portions, origin):
+            partition = partition_values(folder, self.hive)
+            if tests and pl.DataFrame(partition).filter(tests).is_empty():
+                continue
+            constants = [pl.lit(value).first() for value in partition if value.name in used]
+            if path and self._path_column:
+                constants.append(pl.lit(path).alias(self._path_column))
+            request = ReadRequest(
+                self.storage,
+                self._stored,
+                needed,
+                constants,
+                predicate,
+                columns,
+                tally,
+                self.guessed,
+                options,
+                self._folder_keys,
+                self._reads_folders,
+                calls_function,
+            )
+            wanted = list(run)
+            if self._refuses_open:
+                for each in dict.fromkeys(portion.file.path for portion in wanted):
+                    writers.check(each)
+            yield from self.format.read(wanted, request)
+
+
+def _folder(file: File) -> str:
+    return folder_of(file.path)
+
+
+def _with_folder_keys(
+    samples: dict[str, dict[str, Any]], named: Collection[str]
+) -> dict[str, dict[str, Any]]:
+    """A file does not lack a column that other files hold, if its folder names it."""
+    held = {key: columns[key] for columns in samples.values() for key in named if key in columns}
+    if not held:
+        return samples
+    return {
+        path: columns
+        | {key: held[key] for key in partition_of(folder_of(path)) if key in held and key not in columns}
+        for path, columns in samples.items()
+    }
+
+
+def _spread(files: list[File], count: int) -> Iterator[File]:
+    """Files from first to last, since columns drift over time; then the rest, in case some are empty."""
+    files = [file for file in files if file.size]
+    picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
+    yield from (files[index] for index in sorted(picks))
+    yield from (file for index, file in enumerate(files) if index not in picks)
+
+
+def _coalesce(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    """Joins the small frames that tiny files give."""
+    held: list[pl.DataFrame] = []
+    size = 0.0
+    for frame in frames:
+        if frame.height:
+            held.append(frame)
+            size += frame.estimated_size() + (4 << 10)
+        if size >= FRAME_BYTES // 8:
+            yield pl.concat(held, rechunk=len(held) > 1)
+            held, size = [], 0
+    if held:
+        yield pl.concat(held, rechunk=len(held) > 1)
+
+
+def _tail(path: str) -> str:
+    """Enough of a path to tell a program's inputs apart, in a narrow column."""
+    parts = path.rstrip("/").split("/")
+    return path if len(parts) <= 4 else "/".join(["...", *parts[-2:]])

@@ -1,0 +1,34 @@
+"""A source's files as they were listed once."""
+
+import copy
+from typing import Any
+
+import msgspec
+
+from drumline.data.files.files import FileSource
+from drumline.data.files.included import is_included
+from drumline.places.storage import File, Inode
+
+
+class FixedFiles(FileSource):
+    """A source that lists its files now, and reads those whatever lands beside them later."""
+
+    def __init__(self, source: FileSource) -> None:
+        vars(self).update(vars(source))
+        self._source = source
+        self._listing = copy.copy(self._listing)
+        self._pinned = self._listing.pin()
+
+    def pin(self) -> bytes:
+        return self._pinned
+
+    def for_executors(self) -> Any:
+        return self._source.for_executors()
+
+    def files(self) -> list[File]:
+        return self._listing.pinned_files(self._pinned)
+
+    def versions(self) -> bytes:
+        """These tell a file from a replacement of the same size and time."""
+        found = (None if is_included(file) else file.version for file in self.files())
+        return msgspec.msgpack.encode([each[:2] if isinstance(each, Inode) else each for each in found])

@@ -1,0 +1,148 @@
+"""Columns that are kept in folder names, as in `logs/day=2027-01-05/part-0.csv`."""
+
+import re
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from typing import Any
+from urllib.parse import quote, unquote
+
+import polars as pl
+
+from drumline.data.formats import times
+from drumline.data.formats.numbers import DAY_OR_MONTH, is_text, may_be_rounded, zero_padded
+from drumline.errors import InputError
+from drumline.places.leftovers import is_leftover
+
+NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
+
+
+def partition_of(folder: str) -> dict[str, str | None]:
+    """An empty value is None too. It is a text only if its key's type is."""
+    return {key: text or None for key, text in _texts_of(folder).items()}
+
+
+def _texts_of(folder: str) -> dict[str, str | None]:
+    pairs = (part.split("=", 1) for part in folder.split("/") if "=" in part[1:])
+    return {unquote(key): None if value == NULL_FOLDER else unquote(value) for key, value in pairs}
+
+
+def as_text(key: pl.Series) -> pl.Series:
+    """As a folder names it. A cast would drop a time of day's fraction of a second."""
+    return key.dt.to_string("%H:%M:%S%.f") if key.dtype == pl.Time else key.cast(pl.String)
+
+
+def folder_name(key: str, value: str | None) -> str:
+    text = NULL_FOLDER if value is None else quote(value, safe="")
+    if value == NULL_FOLDER:
+        text = text.replace("_", "%5F")
+    name = f"{quote(key, safe='')}={text}"
+    if is_leftover(name):  # Readers may take `kind=a.tmp` for unfinished.
+        name = name.replace(".", "%2E").replace("~", "%7E")
+    return name
+
+
+def folder_of(path: str) -> str:
+    return path.rpartition("/")[0]
+
+
+def partition_schema(folders: Collection[str], roots: Collection[str] | None) -> dict[str, Any]:
+    """The keys found below `roots`, or with None anywhere, and the types that all their values have."""
+    keys: dict[str, None] = {}
+    for folder in folders:
+        below = folder
+        if roots is not None:
+            root = folder
+            while root and root not in roots:
+                root = root.rpartition("/")[0]
+            below = folder[len(root) :] if root in roots else ""
+        keys |= dict.fromkeys(partition_of(below))
+    partitions = [partition_of(folder) for folder in folders] if keys else []
+    return {key: _type_of(key, {partition.get(key) for partition in partitions}) for key in keys}
+
+
+def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
+    """Refuses dates that could all be read with the day or with the month first."""
+    for key in (key for key, dtype in guessed.items() if dtype.is_temporal()):
+        dates = {folder: value for folder in folders if (value := partition_of(folder).get(key))}
+        if all(re.match(DAY_OR_MONTH, date) for date in dates.values()):
+            folder, date = next(iter(dates.items()))
+            raise InputError(
+                f"{folder}: {date!r} may have the day or the month first. Pass "
+                f"hive_schema={{{key!r}: pl.String}}, and parse it with str.to_date(format)."
+            )
+
+
+def has_short_years(folders: Collection[str], key: str) -> bool:
+    """Whether its values are texts only because they are dates with a year of two digits."""
+    names: set[str | None] = {name for folder in folders if (name := partition_of(folder).get(key))}
+    if not any(re.match(times.SHORT_YEAR, name or "") for name in names):
+        return False
+    try:
+        return times.is_dated(_parse(names, infer_schema_length=None, try_parse_dates=True).dtype)
+    except pl.exceptions.PolarsError:
+        return False
+
+
+def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
+    """One value for each key."""
+    partition, texts = partition_of(folder), _texts_of(folder)
+    values = []
+    for key, dtype in schema.items():
+        if key not in partition:
+            raise InputError(
+                f"{folder}: its files are in no {key}=... folder, as the others are. "
+                "Move them, or pass hive_partitioning=False."
+            )
+        if texts[key] == "" and is_text(dtype):
+            values.append(pl.Series(key, [""]).cast(dtype, strict=False))
+            continue
+        text = pl.Series([partition[key]], dtype=pl.String)
+        for _, cause in times.changes(text, dtype, is_guessed=False) if times.is_dated(dtype) else ():
+            raise InputError(f"{folder}: {partition[key]!r}, the value of {key!r} for hive_schema=, {cause}")
+        try:
+            values.append(_parse({partition[key]}, schema={"value": dtype}).alias(key))
+        except pl.exceptions.PolarsError:
+            raise InputError(
+                f"{folder}: {partition[key]!r} is no {dtype}. Choose the type of {key!r} with hive_schema=."
+            ) from None
+    return values
+
+
+def typed_texts(texts: set[str | None], dtype: Any) -> dict[str | None, str | None]:
+    """Each as the value of that type which it stands for is written."""
+    return dict(zip(texts, as_text(_parse(texts, schema={"value": dtype})), strict=True))
+
+
+def same_partitions(name: str, siblings: Iterable[str]) -> list[str]:
+    """The names that give a reader the same key and value as this one. Python spells a null `None`."""
+    [(key, value)] = partition_of(name).items()
+    values = {each: own[key] for each in siblings if key in (own := partition_of(each))}
+    if value == "None" and _type_of(key, set(values.values())) != pl.String:
+        value = None
+    texts = {value, *values.values()}
+    if (dtype := _type_of(key, texts)) == pl.String:
+        return [each for each in values if _texts_of(each) == _texts_of(name)]
+    meanings: dict[str | None, object] = {each: each for each in texts}
+    with suppress(pl.exceptions.PolarsError):
+        meanings = dict(zip(texts, _parse(texts, schema={"value": dtype}).to_physical(), strict=True))
+    return [each for each in values if meanings[values[each]] == meanings[value]]
+
+
+def _type_of(key: str, values: set[str | None]) -> Any:
+    """Text for ids with leading zeros, and for names that would become one float, as 1.1 and 1.10 would."""
+    names = values - {None}
+    if any(re.match(zero_padded(key), name or "") for name in names):
+        return pl.String()
+    try:
+        parsed = _parse(names or values, infer_schema_length=None, try_parse_dates=True)
+    except pl.exceptions.PolarsError:
+        return pl.String()
+    is_lossy = parsed.dtype.is_float() and (parsed.n_unique() < len(names) or may_be_rounded(parsed))
+    return (
+        pl.String() if is_lossy else times.guessed_type(pl.Series(list(names), dtype=pl.String), parsed.dtype)
+    )
+
+
+def _parse(values: set[str | None], **options: Any) -> pl.Series:
+    text = pl.DataFrame({"value": list(values)}, schema={"value": pl.String}).write_csv()
+    return pl.read_csv(text.encode(), **options).to_series()

@@ -1,0 +1,167 @@
+"""The partitions that a call names, by `partitions=` or by the end of its folder's path."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any, Self
+
+import polars as pl
+
+from drumline.data.files.hive import as_text, folder_name, partition_of, partition_values, typed_texts
+from drumline.data.formats.numbers import is_text
+from drumline.errors import InputError, PlanError
+from drumline.places.leftovers import is_partition
+
+Partitions = Mapping[str, Iterable[Any]]
+
+
+@dataclass(frozen=True)
+class NamedPartitions:
+    """Those whose keys each have one of that key's values. Values are compared in their column's type."""
+
+    names: Mapping[str, tuple[str, ...]]  # By key, such as `day=1`. With a type, as a write would spell them.
+    types: Mapping[str, pl.DataType]
+
+    @classmethod
+    def listed(
+        cls, operator: str, partitions: object, schema: Mapping[str, pl.DataType] | None = None
+    ) -> Self:
+        if not isinstance(partitions, Mapping) or not partitions:
+            raise PlanError(f"{operator}: partitions must be like {{'day': [1, 2]}}, not {partitions!r}.")
+        names, types = {}, {}
+        for key, values in partitions.items():
+            column = _column_of(operator, key, values)
+            types[key] = (schema or {}).get(key, column.dtype)
+            column = _as_times(operator, column, types[key])
+            own = {(name := folder_name(key, text)): name for text in as_text(column)}
+            spelled = own if types[key] == column.dtype else {e: _spelled(e, key, types[key]) for e in own}
+            if unfit := [name for name in own if not spelled[name]]:
+                raise PlanError(f"{operator}: {unfit[0]} is no partition of a {types[key]} column.")
+            names[key] = tuple(dict.fromkeys(spelled.values()))
+        if len(several := [key for key in names if len(names[key]) > 1]) > 1:
+            raise PlanError(
+                f"{operator}: partitions has several values for both {several[0]!r} and {several[1]!r}, "
+                f"which may mean pairs or all combinations. Make one call for each {several[0]!r}."
+            )
+        return cls(names, types)
+
+    @classmethod
+    def at_end_of(cls, path: str) -> Self:
+        return cls({key: (name,) for name in last_partitions(path) for key in partition_of(name)}, {})
+
+    def check_keys(self, keys: Sequence[str]) -> None:
+        """Of a write. With an outer key left out, tonight's rows would replace that day of every month."""
+        if others := self.names.keys() - keys:
+            raise PlanError(f"write_parquet: partitions names {min(others)!r}, and partition_by does not.")
+        if empty := [key for key in self.names if not self.names[key]]:
+            raise PlanError(f"write_parquet: partitions has no values for {empty[0]!r}.")
+        if outer := [key for key in keys[: len(self.names)] if key not in self.names]:
+            raise PlanError(
+                f"write_parquet: partitions does not name {outer[0]!r}, so it would replace rows in each of "
+                f"that key's folders. Name its values too, as in {example_of(keys)}."
+            )
+
+    def among(self, folders: Iterable[str]) -> set[str]:
+        """Those of these folders, relative to the table, that lie in a named partition."""
+        found = set(folders)
+        for key, dtype in self.types.items():
+            wanted = self._wanted(key, dtype)
+            own = {f: name for f in found for name in f.split("/") if key in partition_of(name)}
+            others = _candidates(set(own.values()) - wanted, key, dtype, wanted)
+            wanted |= {name for name in others if _spelled(name, key, dtype) in wanted}
+            found = {folder for folder, name in own.items() if name in wanted}
+        return found
+
+    def check_types(self, stored: Mapping[str, pl.DataType], folders: Collection[str]) -> None:
+        """Refuses a write that would replace other folders if its keys had the types of the table's."""
+        for key, dtype in self.types.items():
+            if _are_alike(old := stored.get(key, dtype), dtype):
+                continue
+            own = NamedPartitions({key: self.names[key]}, {key: dtype})
+            theirs = NamedPartitions({key: tuple(own._wanted(key, old))}, {key: old})
+            if len(theirs.names[key]) < len(self.names[key]) or theirs.among(folders) != own.among(folders):
+                raise PlanError(
+                    f"write_parquet: the types of the keys differ: {key!r} is {old} in the table, and "
+                    f"{dtype} here. Nothing was written. Give the rows and partitions= the table's type."
+                )
+
+    def check_rows(self, rows: pl.DataFrame, folder: str) -> None:
+        for key in (key for key in self.names if key in rows.columns):
+            wanted = self._wanted(key, rows.schema[key])
+            for text in as_text(rows[key].unique(maintain_order=True)):
+                if (name := folder_name(key, text)) in wanted:
+                    continue
+                advice = "Nothing was written. Filter such rows out, or"
+                if self.types:
+                    raise PlanError(
+                        f"write_parquet: a row belongs in {name}, which partitions= does not name. "
+                        f"{advice} name that partition too, and bring all its rows."
+                    )
+                raise PlanError(
+                    f"write_parquet: a row belongs in {name}, and not in {folder}. "
+                    f"{advice} write to the table's own folder with {example_of(self.names)}."
+                )
+
+    def _wanted(self, key: str, dtype: pl.DataType) -> set[str]:
+        """The names as a write of that type would spell them."""
+        if dtype == self.types.get(key):
+            return set(self.names[key])
+        return {_spelled(name, key, dtype) for name in self.names[key]} - {""}
+
+
+def example_of(keys: Iterable[str]) -> str:
+    """It has all the keys, since the first alone names far more than one night's partition."""
+    return f"partitions={{{', '.join(f'{key!r}: [...]' for key in keys)}}}"
+
+
+def last_partitions(path: str) -> list[str]:
+    """The `key=value` names with which the path ends."""
+    above, _, name = path.rpartition("/")
+    return [*last_partitions(above), name] if above and is_partition(name) else []
+
+
+def _are_alike(one: pl.DataType, other: pl.DataType) -> bool:
+    """Whether folders' names mean the same in both."""
+    return one == other or (one.is_integer() and other.is_integer()) or (is_text(one) and is_text(other))
+
+
+def _candidates(names: set[str], key: str, dtype: pl.DataType, wanted: set[str]) -> Iterable[str]:
+    """Without those that plainly have other values. Parsing each alone takes seconds for years of days."""
+    texts = {name: text for name in names for text in partition_of(name).values()}
+    with suppress(pl.exceptions.PolarsError, ValueError):
+        values = typed_texts(set(texts.values()), dtype)
+        return [name for name, text in texts.items() if not text or folder_name(key, values[text]) in wanted]
+    return names
+
+
+def _column_of(operator: str, key: object, values: object) -> pl.Series:
+    if isinstance(key, str) and isinstance(values, Iterable) and not isinstance(values, str | bytes):
+        with suppress(TypeError, ValueError, OverflowError, pl.exceptions.PolarsError):
+            column = pl.Series(key, values if isinstance(values, pl.Series) else list(values))
+            texts = as_text(column)
+            return texts if column.dtype == pl.Null else column
+    raise PlanError(f"{operator}: partitions needs a list of values of one type for {key!r}, not {values!r}.")
+
+
+def _as_times(operator: str, column: pl.Series, dtype: pl.DataType) -> pl.Series:
+    """Of values that have no time zone. pandas gives its dates as midnights."""
+    if not column.dtype.is_temporal() or _zone_of(column.dtype):
+        return column
+    if (zone := _zone_of(dtype)) not in (None, "UTC"):
+        raise PlanError(f"{operator}: the values for {column.name!r} need a time zone, since it has {zone}.")
+    is_dated = dtype == pl.Date and column.dtype == pl.Datetime
+    return column.dt.date() if is_dated and column.equals(column.dt.truncate("1d")) else column
+
+
+def _zone_of(dtype: pl.DataType) -> str | None:
+    return dtype.time_zone if isinstance(dtype, pl.Datetime) else None
+
+
+@lru_cache(maxsize=1 << 16)  # Each frame of a function's rows is compared with all the named values.
+def _spelled(name: str, key: str, dtype: pl.DataType) -> str:
+    """The name that a write of that type gives the same partition. Empty if it has no such value."""
+    with suppress(InputError):
+        [value] = partition_values(name, {key: dtype})
+        return folder_name(key, as_text(value).item())
+    return ""

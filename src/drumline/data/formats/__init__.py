@@ -1,0 +1,1 @@
+"""From a file's bytes to rows. The loose modules are what several formats share."""

@@ -1,0 +1,1 @@
+"""Reads Parquet, and adds to the files that Polars writes."""

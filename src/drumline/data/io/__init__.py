@@ -1,1 +1,0 @@
-"""Where rows come from: files, frames in the driver, and ranges."""

@@ -1,0 +1,1 @@
+"""The commit of `write_parquet` and `drop_partitions`."""

@@ -1,0 +1,1 @@
+"""How the user's code and values travel to workers, and to later processes."""

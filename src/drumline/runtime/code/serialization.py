@@ -1,0 +1,271 @@
+"""Pickling of code and values, with errors that say what could not travel."""
+
+import contextlib
+import functools
+import importlib
+import inspect
+import io
+import operator
+import pickle
+import re
+import struct
+import sys
+import threading
+import types
+import weakref
+from collections import ChainMap
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
+from types import CodeType, ModuleType
+from typing import Any
+
+import cloudpickle
+
+from drumline.errors import PicklingError
+from drumline.runtime.libraries.torch_compiler import forget_compiled
+from drumline.runtime.libraries.torch_hooks import reduced_with_hooks
+from drumline.runtime.variables.recording import OwnModule, record
+
+ALIGNMENT = 64
+_COUNT = struct.Struct("<cI")
+_WITH_BUFFERS = b"B"  # A plain pickle starts with another byte.
+_STORAGES = "TypedStorage", "UntypedStorage"
+_STORAGE_KEY = re.compile(rb"X.\0\0\0\d{6,}", re.DOTALL)  # A pickled text. Their header has it twice.
+_STORAGE_HEADER_BYTES = 400
+_PLAIN_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+
+
+def _reduce_code(code: CodeType) -> tuple[Any, ...]:
+    return _named_code, (*cloudpickle.Pickler.dispatch_table[CodeType](code), code.co_filename)
+
+
+def _named_code(build: Callable[..., CodeType], arguments: tuple[Any, ...], filename: str) -> CodeType:
+    return build(*arguments).replace(co_filename=filename)
+
+
+def _reduce_cached(cached: Any) -> str | tuple[Any, ...]:
+    """Python pickles a cached function by name, which a worker cannot look up in the program's `__main__`."""
+    module, name = cached.__module__, getattr(cached, "__qualname__", "<unnamed>")
+    if module != "__main__" and module in sys.modules and "<" not in name:
+        return name
+    # The function follows as state, since it may call the cache that wraps it.
+    state = vars(cached) | {"cache_parameters": None}
+    return _empty_cache, (cached.cache_parameters(),), state, None, None, _fill_cache
+
+
+def _empty_cache(parameters: dict[str, Any]) -> Any:
+    def call(*args: Any, **kwargs: Any) -> Any:
+        return cached.__wrapped__(*args, **kwargs)
+
+    cached = functools.lru_cache(**parameters)(call)
+    return cached
+
+
+def _fill_cache(cached: Any, state: dict[str, Any]) -> None:
+    vars(cached).update(state, cache_parameters=cached.cache_parameters)
+
+
+def _reduce_storage(storage: Any) -> tuple[Any, ...]:
+    """PyTorch keys a tensor's bytes by their address, so a result that is made again would seem to differ."""
+    load, (saved,) = storage.__reduce__()
+    keys = _STORAGE_KEY.findall(saved, 0, _STORAGE_HEADER_BYTES)
+    return load, (saved.replace(keys[0], b"X\1\0\0\0" + b"0", 2) if keys else saved,)
+
+
+class ModulePickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Names a module that has a class of its own, as `torch.backends.cudnn` has, like any other module."""
+
+    def reducer_override(self, obj: Any) -> Any:
+        cls = type(obj)
+        is_special = issubclass(cls, ModuleType) and cls is not ModuleType and not issubclass(cls, OwnModule)
+        if is_special and (name := obj.__name__) in sys.modules:
+            return importlib.import_module, (name,)
+        if cls is getattr(types, "LazyImportType", None):  # Python 3.15's `lazy import`.
+            return operator.getitem, ((obj.resolve(),), 0)
+        if cls is functools.cached_property:  # Before Python 3.12 it holds a lock.
+            return cls, (obj.func,), {"attrname": obj.attrname}
+        return cloudpickle.Pickler.reducer_override(self, obj)
+
+
+class CodePickler(ModulePickler):
+    """Keeps the file names of functions, which cloudpickle drops and tracebacks need.
+
+    The code of a module whose top is still running goes by value, since a worker's import would run that top.
+    """
+
+    has_met_import = False
+    dispatch_table = ChainMap(
+        {CodeType: _reduce_code, functools._lru_cache_wrapper: _reduce_cached},
+        *cloudpickle.Pickler.dispatch_table.maps,
+    )
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if kind.__module__ == "torch.storage" and kind.__name__ in _STORAGES:
+            return _reduce_storage(obj)
+        if hooked := reduced_with_hooks(obj):
+            return hooked
+        is_class = issubclass(kind, type)
+        if is_class and _names_classes.get() and _is_in_script(obj):
+            return NotImplemented
+        if (
+            record.importing
+            and (is_class or kind is types.FunctionType)
+            and obj.__module__ in record.importing
+        ):
+            self.has_met_import = True
+            reduce = (
+                cloudpickle.cloudpickle._dynamic_class_reduce if is_class else self._dynamic_function_reduce
+            )
+            reduced = reduce(obj)
+        else:
+            reduced = super().reducer_override(obj)
+        if (
+            is_class
+            and reduced is not NotImplemented
+            and reduced[-1] is cloudpickle.cloudpickle._class_setstate
+        ):
+            if obj not in _received_classes:
+                _own_classes.add(obj)
+            return *reduced[:-1], _fill_class
+        return reduced
+
+
+_own_classes, _received_classes = weakref.WeakSet[type](), weakref.WeakSet[type]()
+_names_classes, _keeps_classes = ContextVar("names", default=False), ContextVar("keeps", default=False)
+
+
+@contextlib.contextmanager
+def _switched_on(switch: ContextVar[bool]) -> Iterator[None]:
+    token = switch.set(True)
+    try:
+        yield
+    finally:
+        switch.reset(token)
+
+
+naming_classes = functools.partial(_switched_on, _names_classes)  # The script's are pickled by name.
+keeping_classes = functools.partial(_switched_on, _keeps_classes)  # Those received earlier stay as they are.
+
+
+def loads_with_own_classes(data: bytes) -> Any:
+    """Otherwise all pickles of one class share it, with the attributes of the one that was loaded last."""
+    by_id = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID
+    shared = dict(by_id)
+    by_id.clear()
+    try:
+        return pickle.loads(data)
+    finally:
+        for copy in list(by_id.values()):  # It gets a new id, so workers keep it apart too.
+            del cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[copy]
+        by_id.clear()
+        by_id.update(shared)
+
+
+def _is_in_script(cls: type) -> bool:
+    with contextlib.suppress(AttributeError):
+        is_scripts = cls.__module__ == "__main__"
+        return is_scripts and operator.attrgetter(cls.__qualname__)(sys.modules["__main__"]) is cls
+    return False
+
+
+def _fill_class(cls: type, state: Any) -> None:
+    """A class that comes back to where it was defined keeps its methods, whose globals are the live ones."""
+    if cls not in _own_classes and not (_keeps_classes.get() and cls in _received_classes):
+        _received_classes.add(cls)
+        forget_compiled(cls)
+        cloudpickle.cloudpickle._class_setstate(cls, state)
+
+
+packing = threading.local()  # While `packing.found` is a list, refs that are pickled add themselves to it.
+
+
+@contextlib.contextmanager
+def noting_refs() -> Iterator[list[Any]]:
+    outer = getattr(packing, "found", None)
+    found = packing.found = []
+    try:
+        yield found
+    finally:
+        packing.found = outer
+
+
+class _LimitedFile(io.BytesIO):
+    def __init__(self, most_bytes: int) -> None:
+        self._most_bytes = most_bytes
+
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > self._most_bytes:
+            raise OverflowError(f"it takes more than {self._most_bytes:,} bytes")
+        return super().write(data)
+
+
+def dumps(
+    obj: object,
+    what: str,
+    on_buffer: Callable[[pickle.PickleBuffer], object] | None = None,
+    most_bytes: int | None = None,
+) -> bytes:
+    file = io.BytesIO() if most_bytes is None else _LimitedFile(most_bytes)
+    try:
+        CodePickler(file, protocol=5, buffer_callback=on_buffer).dump(obj)
+    except Exception as error:
+        raise unpicklable(obj, what, error) from None
+    return file.getvalue()
+
+
+def unpicklable(obj: object, what: str, error: Exception) -> PicklingError:
+    return PicklingError(
+        f"{what} cannot be pickled, so it cannot be sent to another process: {error}{_culprit(obj)}. "
+        "Create such objects inside the code that runs remotely"
+    )
+
+
+def _culprit(function: object) -> str:
+    """Name the outside variable that a function cannot take with it."""
+    with contextlib.suppress(TypeError, ValueError):  # It is no function, or a variable is not yet set.
+        used = inspect.getclosurevars(function)  # type: ignore[arg-type]
+        for name, value in {**used.globals, **used.nonlocals}.items():
+            try:
+                CodePickler(io.BytesIO()).dump(value)
+            except Exception:
+                return f", in the variable {name!r}"
+    return ""
+
+
+def is_plain(values: Iterable[object]) -> bool:
+    """Say whether `pickle` will do for all of them: it starts several times faster than `cloudpickle`."""
+    return _PLAIN_TYPES.issuperset(map(type, values))
+
+
+def pack(obj: object, what: str) -> list[bytes | memoryview]:
+    """Return chunks to concatenate. Arrays are not copied, and lie aligned so that `unpack` need not copy."""
+    if type(obj) in _PLAIN_TYPES:
+        return [pickle.dumps(obj, 5)]
+    buffers: list[pickle.PickleBuffer] = []
+    data = dumps(obj, what, buffers.append)
+    if not buffers:
+        return [data]
+    parts: list[bytes | memoryview] = [data, *(buffer.raw() for buffer in buffers)]
+    header = _COUNT.pack(_WITH_BUFFERS, len(parts)) + struct.pack(f"<{len(parts)}Q", *map(len, parts))
+    chunks: list[bytes | memoryview] = [header]
+    offset = len(header)
+    for part in parts:
+        padding = -offset % ALIGNMENT
+        chunks += bytes(padding), part
+        offset += padding + len(part)
+    return chunks
+
+
+def unpack(data: bytes | memoryview) -> Any:
+    """Rebuild an object. Its arrays are read-only views of `data`."""
+    if data[0] != _WITH_BUFFERS[0]:
+        return pickle.loads(data)
+    view, parts = memoryview(data), []
+    sizes = struct.Struct(f"<{_COUNT.unpack_from(view)[1]}Q")
+    offset = _COUNT.size + sizes.size
+    for size in sizes.unpack_from(view, _COUNT.size):
+        offset += -offset % ALIGNMENT
+        parts.append(view[offset : offset + size])
+        offset += size
+    return pickle.loads(parts[0], buffers=parts[1:])

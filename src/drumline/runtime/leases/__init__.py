@@ -1,0 +1,1 @@
+"""Leases of slots, and the workers on them."""

@@ -1,0 +1,1 @@
+"""What Drumline changes in Polars and PyTorch, and the releases that it knows."""

@@ -1,0 +1,149 @@
+"""What a submitted job has begun and ended. Each entry is durable before its deed."""
+
+import asyncio
+import itertools
+import os
+import pickle
+import secrets
+import threading
+import zlib
+from concurrent.futures import Future
+from functools import cache
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from drumline.errors import ResumeError
+from drumline.protocol.call_messages import ExitMeaning, GetCleanEnds, ListCalls, LoggedCall, NoteCall
+from drumline.protocol.job_log_messages import log_secret
+from drumline.protocol.leader_link import LeaderLink
+from drumline.protocol.types import Caller
+from drumline.rpc.frames import R, Request
+from drumline.system.encryption import OLD_TOKEN_VARIABLE, old_tokens
+
+if TYPE_CHECKING:
+    from cryptography.fernet import MultiFernet
+
+    from drumline.runtime.session.session import Session
+
+_MARK = b"entry 8\n"  # The notes of earlier releases lack it, and are not read.
+_PART_BYTES = 768 << 10
+_FIRST_PART, _FIRST_UNLOGGED = 2**31, 2**32  # Entries have the indices below the parts of their bodies.
+_MOST_PARTS = 1024
+
+
+class Entry(NamedTuple):
+    index: int  # type: ignore[assignment]
+    kind: str
+    fields: dict[str, Any]
+    attempt: int = 0
+
+
+class JobLog:
+    """Any thread may use it. Without a session, it connects to the controller for each request.
+
+    An entry's body is sealed with the cluster's token, and is fetched only when it is asked for.
+    """
+
+    def __init__(self) -> None:
+        self.caller = Caller(os.environ["DRUMLINE_JOB"], int(os.environ["DRUMLINE_ATTEMPT"]))
+        self._addresses = os.environ["DRUMLINE_ADDRESS"].split(",")
+        self._key = os.environ["DRUMLINE_TOKEN"].strip().encode()
+        self._old_keys = old_tokens()
+        self.session: Session | None = None  # The job's, once the process has opened it.
+        calls = self._list(0, _FIRST_PART)
+        self._indices = itertools.count(calls[-1].index + 1 if calls else 0)
+        self.runs = [each for each in calls if each.run]
+        self.entries = [
+            Entry(each.index, *pickle.loads(each.note.removeprefix(_MARK)))
+            for each in calls
+            if each.note and each.note.startswith(_MARK)
+        ]
+        self.clean_ends = set(self._ask(GetCleanEnds(self.caller)))  # Of attempts that had sequels.
+
+    def add(
+        self,
+        kind: str,
+        body: bytes = b"",
+        *,
+        pins: bool | None = None,
+        exit_means: ExitMeaning | None = None,
+        **fields: Any,
+    ) -> Entry:
+        """Raises `FencedError` if another process has taken the job over. The options are `NoteCall`'s."""
+        sealed = self._seal().encrypt(zlib.compress(body, 1)) if body else b""
+        starts = range(0, len(sealed), _PART_BYTES)
+        entry = Entry(next(self._indices), kind, fields | {"parts": len(starts)}, self.caller.attempt)
+        for index, start in zip(_parts_of(entry), starts, strict=True):
+            self._ask(NoteCall(self.caller, index, sealed[start : start + _PART_BYTES]))
+        self._ask(NoteCall(self.caller, entry.index, _MARK + pickle.dumps(entry[1:]), pins, exit_means))
+        self.entries.append(entry)
+        return entry
+
+    def body(self, entry: Entry) -> bytes:
+        from cryptography.fernet import InvalidToken
+
+        if not (parts := _parts_of(entry)):
+            return b""
+        sealed = b"".join(each.note or b"" for each in self._list(parts.start, parts.stop))
+        try:
+            return zlib.decompress(self._seal().decrypt(sealed))
+        except InvalidToken:
+            raise ResumeError(
+                "what this job has stored is damaged, or is sealed with another token. Give that token "
+                f"with --env {OLD_TOKEN_VARIABLE}"
+            ) from None
+
+    def free(self, entry: Entry) -> None:
+        """Drop the body of an entry. Call it only after adding the entry that makes the body needless."""
+        for index in _parts_of(entry):
+            self._ask(NoteCall(self.caller, index, b""))
+
+    def find(self, kind: str, after: int = -1, /, **fields: Any) -> list[Entry]:
+        found = (each for each in self.entries if each.kind == kind and each.index > after)
+        return [each for each in found if fields.items() <= each.fields.items()]
+
+    def _seal(self) -> "MultiFernet":
+        from cryptography.fernet import Fernet, MultiFernet
+
+        return MultiFernet([Fernet(log_secret(key)) for key in (self._key, *self._old_keys)])
+
+    def _list(self, start: int, stop: int) -> list[LoggedCall]:
+        calls: list[LoggedCall] = []
+        while page := self._ask(ListCalls(self.caller, calls[-1].index + 1 if calls else start, stop)):
+            calls += page
+        return calls
+
+    def _ask(self, request: Request[R]) -> R:
+        session = self.session
+        if session and not (session.closed or session.thread.failure or session.thread.is_current):
+            return session.run(session.leader.call(request))
+        return self._ask_alone(request)
+
+    def _ask_alone(self, request: Request[R]) -> R:
+        """On a thread of its own, since the caller's may have an event loop."""
+        answer: Future[R] = Future()
+
+        async def call() -> None:
+            link = LeaderLink(self._addresses, self._key)
+            try:
+                answer.set_result(await link.call(request))
+            except Exception as error:
+                answer.set_exception(error)
+            finally:
+                link.close()
+
+        (thread := threading.Thread(target=asyncio.run, args=[call()], daemon=True)).start()
+        thread.join()
+        return answer.result()
+
+
+def _parts_of(entry: Entry) -> range:
+    first = _FIRST_PART + entry.index * _MOST_PARTS
+    return range(first, first + entry.fields["parts"])
+
+
+job_log = cache(JobLog)
+
+
+def unlogged_index() -> int:
+    """A number that no other process of the job has."""
+    return _FIRST_UNLOGGED + secrets.randbits(60)

@@ -1,0 +1,50 @@
+"""`once`: a function that a job begins at most once."""
+
+import pickle
+import threading
+from collections.abc import Callable
+from typing import TypeVar
+
+from drumline.errors import Error, ResumeError
+from drumline.runtime.code.serialization import dumps
+from drumline.runtime.context import in_worker, is_submitted
+from drumline.runtime.replay.job_log import job_log
+
+T = TypeVar("T")
+
+MAX_KEY_CHARACTERS = 1000
+
+_results: dict[str, bytes] = {}
+_locks: dict[str, threading.RLock] = {}
+
+
+def once(key: str, fn: Callable[[], T]) -> T:
+    """Return `fn()`. A later call with this key in this process gets a copy of that, without `fn`.
+
+    A submitted job records only that the key has begun. Raises `ResumeError` if an earlier process of the
+    job began it, whether or not that one finished it. For a result that outlasts a loss, use `step`.
+    """
+    if not isinstance(key, str) or not callable(fn):
+        raise TypeError('once takes a string and a function with no arguments, as in once("id", uuid.uuid4)')
+    if len(key) > MAX_KEY_CHARACTERS:
+        raise ValueError(f"the key of once may have {MAX_KEY_CHARACTERS:,} characters, not {len(key):,}")
+    if in_worker():
+        raise Error("once is for the program itself, so a task, actor or rank cannot call it")
+    with _locks.setdefault(key, threading.RLock()):
+        if key not in _results:
+            if is_submitted():
+                _begin(key)
+            _results[key] = dumps(fn(), f"the result of once({key!r})")
+    result: T = pickle.loads(_results[key])
+    return result
+
+
+def _begin(key: str) -> None:
+    log = job_log()
+    if not (begun := log.find("once", key=key)):
+        log.add("once", key=key)
+    elif begun[0].attempt != log.caller.attempt:
+        raise ResumeError(
+            f"an earlier try or step of this job began once({key!r}), and its result is not kept. Take the "
+            "call out if it is done, or give it another key to run it again. A dl.step keeps its result"
+        )

@@ -1,0 +1,1 @@
+"""A program's session, and its links to the cluster."""

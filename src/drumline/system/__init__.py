@@ -1,0 +1,1 @@
+"""What Drumline needs of the kernel and the interpreter: processes, limits, and files that last."""
