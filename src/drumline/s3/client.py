@@ -40,7 +40,7 @@ _TELL_AFTER_S = 10
 _SILENCE_S = 10
 _RENEWALS = 3  # The driver may lend keys that have expired as well.
 _answered: set[S3Endpoint] = set()
-_skipping: set[S3Endpoint] = set()  # See `s3_gaps.py`.
+_skipping: set[S3Endpoint] = set()  # See `gaps.py`.
 _creation_lock = threading.Lock()  # A botocore session is not safe for threads, though its clients are.
 
 
