@@ -25,6 +25,7 @@ CONTROLLERS = {"sqlite": 1, "etcd": 3}
 NODES = ["n0", "n1", "n2"]
 SIZE = {"nodes": len(NODES), "slots": 2, "memory": "128MB"}
 TOKEN = b"made-up-for-the-kept-job"
+PROCESSOR = "AuthenticAMD avx fma avx2 avx512f avx512_bf16"
 PREFIX, HEAD = "drumline/", "drumline/head"
 
 
@@ -71,7 +72,14 @@ def keep(store, program=PROGRAM, release=dl.__version__):
 
 def up_with_kept_token(cluster, **options):
     """From 0.6.0 on, secrets are sealed with it."""
-    return cluster.with_token(TOKEN).up(**SIZE, **options)
+    return on_kept_processor(cluster).with_token(TOKEN).up(**SIZE, **options)
+
+
+def on_kept_processor(cluster):
+    """A run resumes only on its own kind. The kept programs' arithmetic has the same bits on any."""
+    hook = f"from drumline.system import linux; linux.processor_kind = lambda: {PROCESSOR!r}"
+    cluster.env |= {"PYTHONPATH": str(cluster.write(hook, "hook/sitecustomize.py").parent)}
+    return cluster
 
 
 def keep_job():

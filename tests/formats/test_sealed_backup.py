@@ -18,6 +18,7 @@ from drumline.backup.places import Folder
 from drumline.backup.seal import Seal, recovery_key
 from drumline.backup.upgrade import upgrade
 from drumline.errors import DataLostError, Error
+from tests.formats.kept import on_kept_processor
 
 TOKEN = b"made-up-token-of-release-0.7.0"
 PLAIN, SEALED = "backup-1-0.7.0.tar.gz", "backup-2.tar.gz"
@@ -78,7 +79,7 @@ def test_a_half_finished_run_resumes_with_its_bits_and_the_recovery_key_alone(ma
     )
     assert "no backup that this recovery key opens" in wrong.stderr
     new.cli("backup", "unlock", folder, env={"DRUMLINE_RECOVERY_KEY": key})
-    new.cli("up", *options)
+    on_kept_processor(new).cli("up", *options)
     resumed = new.run(new.write(PROGRAM, "program.py"), "half", "resume")
     assert resumed.stdout == CLEAN and "from step 8, which is from the backup" in resumed.stderr
     new.down()
