@@ -102,7 +102,8 @@ class _Process:
     def _news(self):
         with open(self._folder / "reports", "rb") as reports:
             reports.seek(self._read_bytes)
-            lines = [line for line in reports if line.endswith(b"\n")]
+            # In one read, or the rest of a line that is being written could pass for a line.
+            lines = [line for line in reports.read().splitlines(keepends=True) if line.endswith(b"\n")]
         self._read_bytes += sum(map(len, lines))
         return map(json.loads, lines)
 

@@ -85,3 +85,9 @@ class DiskError(Error):
 
 class GetTimeWithLeader(Request[float], id=658):
     """From a node that has lost the leader to another: for how long it has had one without a break."""
+
+
+class NodesQuiet(Request[None], id=670):
+    """A notice from the leader to programs: all live nodes whose sign of life is late. It is no verdict."""
+
+    nodes: list[str]

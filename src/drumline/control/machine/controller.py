@@ -301,6 +301,7 @@ class Controller:
         self._outbox.now += elapsed_s
         for id in self._membership.silent(elapsed_s):
             self._nodes.give_up(id, "it fell silent")
+        self._nodes.tell_of_quiet()
         self._nodes.give_up_stuck()
         self._membership.ward_leases.expire()
         self._nodes.review_splits()

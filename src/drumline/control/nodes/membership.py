@@ -4,6 +4,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -40,6 +41,7 @@ SILENCE_PER_NEIGHBOUR_S = 0.01
 REST_PER_NEIGHBOUR_S = 0.001  # Its nodes also send fewer heartbeats, to spare the host and the leader.
 MAX_SILENCE_S = 30.0
 HEARING_S = 0.25
+QUIET_S = 2 * PING_INTERVAL_S  # A busy node's pulse has come by then.
 HELD_UP_S = 8.0  # More, for a node that the leader can see waiting for its host.
 LATENESS_HALF_LIFE_S = 10.0
 REPORT_WAIT_S = 3.0
@@ -399,6 +401,13 @@ class Membership:
             if (excess_s := excess_s - self._allowance_s(member)) > 0 and not self._excuse(member, excess_s):
                 overdue.append(id)
         return overdue
+
+    def quiet(self) -> list[str]:
+        """The nodes that are later than any live one has lately been. If most are, the trouble is here."""
+        since = self._outbox.now - max(QUIET_S, self._longest_gap_s + HEARING_S)
+        late = takewhile(lambda member: member.heard_at < since, self._by_last_heard.values())
+        ids = sorted(member.info.id for member in late if member.heard_at + member.rest_s < since)
+        return ids if 2 * len(ids) <= len(self.live) else []
 
     def _excuse(self, member: MemberNode, excess_s: float) -> bool:
         """Load can keep even a node's pulse from running."""

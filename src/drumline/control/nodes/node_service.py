@@ -13,6 +13,7 @@ from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import HeldCopy, NodesChanged, NotLeaderError, Register
+from drumline.protocol.health_messages import NodesQuiet
 from drumline.protocol.insight_messages import NoteOutput, NoteStacks
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
@@ -42,6 +43,7 @@ class NodeService:
             messages.CopyLost: lambda node, request: state.copies.copy_lost(node.info.id, request.artifact),
         }
         self.unwritten_deaths: list[str] = []
+        self._quiet: list[str] = []  # As programs were last told.
         self._unowned: list[tuple[MemberNode, HeldCopy]] = []
         self._uninformed: list[str] = []
         self._assign_version = 0
@@ -90,6 +92,11 @@ class NodeService:
         """On a node that may still run."""
         self.hold_successors_back(id)
         self.node_died(id, cause, ends_processes=True)  # On a lone host, tasks have no lease.
+
+    def tell_of_quiet(self) -> None:
+        if (quiet := self._membership.quiet()) != self._quiet:
+            self._quiet = quiet
+            self._jobs.tell_all(NodesQuiet(quiet))
 
     def give_up_stuck(self) -> None:
         """An actor's state cannot be made again, so its node gets as long as a dead one has to return."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import Attach, JobEnded, Leader, NodesChanged, NotLeaderError, OpenJob
+from drumline.protocol.health_messages import NodesQuiet
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S, LeaderLink
 from drumline.protocol.types import Caller, NodeInfo
 from drumline.rpc.background import BackgroundTasks, log_failure
@@ -38,6 +39,8 @@ class ClusterLink:
         self.key, self.routes, self.pool = key, Routes(), ConnectionPool(key)
         self.nodes: dict[str, NodeInfo] = {}
         self.on_new_leader: list[Callable[[], None]] = []  # To repeat notices, which no leader stores.
+        self.quiet: frozenset[str] = frozenset()  # Live nodes that the leader has not heard on time.
+        self.on_quiet: list[Callable[[], None]] = []  # Called when that changes.
         self.closed = False
         self._job, self._is_driver, self._versions = job, is_driver, versions
         self._leader_connection: Connection | None = None
@@ -45,6 +48,7 @@ class ClusterLink:
         # Notices that arrive with the answer to `Attach` are handled before it, so they are held back here.
         self._early_notices: list[NodesChanged] | None = None
         self.routes.add(NodesChanged, lambda _, change: self._change_nodes(change))
+        self.routes.add(NodesQuiet, lambda _, notice: self._set_quiet(notice.nodes))
         self.routes.add(JobEnded, lambda _, ended: self._on_job_ended(ended.reason))
         self.thread = LoopThread()
         self.spawn = self.thread.tasks.spawn  # For work that may last as long as the job.
@@ -107,6 +111,7 @@ class ClusterLink:
         for change in NodesChanged(nodes, [node for node in self.nodes if node not in live]), *early:
             self._change_nodes(change)
         self._leader_connection = connection
+        self._set_quiet(())
         for callback in self.on_new_leader:
             callback()
 
@@ -122,6 +127,12 @@ class ClusterLink:
         if joined or died:
             for callback in list(self._node_callbacks):
                 callback(joined, died)
+
+    def _set_quiet(self, nodes: Sequence[str]) -> None:
+        if (quiet := frozenset(self.nodes.keys() & nodes)) != self.quiet:
+            self.quiet = quiet
+            for callback in self.on_quiet:
+                callback()
 
     def _on_job_ended(self, reason: str) -> None:
         self.thread.fail(ClusterUnavailableError(f"job {self.caller.job} was ended: {reason}"))
