@@ -57,7 +57,6 @@ class PieceTable:
     def __init__(self, fd: int, members: int, member: int) -> None:
         self._member, self._own_first = member, [(member + turn) % members for turn in range(members)]
         self._cores = usable_cores()
-        self.keeps_own = False  # If so, it alone computes the batches that it puts, and helps with no other.
         self._lines_at = _PACES_AT + -(-8 * members // _LINE) * _LINE
         self._calls_at = self._lines_at + members * SHELVES * _LINE
         rows_at = self._calls_at + members * MOST_PIECES * _LINE
@@ -71,12 +70,13 @@ class PieceTable:
         self._columns = lru_cache(4 * members * SHELVES)(self._lay_out)
         self._digest_of_form = lru_cache(16)(lambda form: xxh3_64_intdigest(repr(form).encode()))
 
-    def put(self, shelf: Shelf, rows: Rows, count: int, form: Form, flags: int) -> None:
+    def put(self, shelf: Shelf, rows: Rows, count: int, form: Form, flags: int, is_kept: bool) -> None:
+        """If `is_kept`, this member alone computes the batch, and helps with no other."""
         self._put_rows(shelf, rows, count, form)
         line = self._line(self._member, shelf)
         struct.pack_into("<qq", self._memory, line + _TAKEN, 0, 0)
         _ABOUT_ROWS.pack_into(self._memory, line + _ABOUT, count, self._digest_of_form(form), flags)
-        self._memory[line + _IS_KEPT] = self.keeps_own
+        self._memory[line + _IS_KEPT] = is_kept
         _atomics.store(self._memory, line + _KEY, shelf.key)
 
     def _put_rows(self, shelf: Shelf, rows: Rows, count: int, form: Form) -> None:

@@ -18,23 +18,28 @@ class Waiting:
         neighbours = [other for other, peer in enumerate(peers) if peer.host == peers[rank].host]
         self._place, self._neighbours = neighbours.index(rank), len(neighbours)
         self._cores_each = usable_cores() / len(neighbours)
+        self._processes = 1  # In which each member computes.
+        self._batch_bytes: int | None = None  # If they come over a slow network.
         self._allowed_cores: set[int] | None = None  # While it is bound to one.
-        # A member that polls on a crowded host keeps the one it waits for off the core.
-        self.spin_s = 0 if self._cores_each < 1 else SPIN_S
+        self.spin_s = self._choose_spin_s()
 
     def expect_helpers(self, processes: int) -> None:
         """Each member of the host now computes in so many."""
-        self._place, self._neighbours = self._place * processes, self._neighbours * processes
-        self._cores_each /= processes
-        if self._cores_each < (1 if self.spin_s == SPIN_S else 1 / 2):
-            self.spin_s = 0
-        elif self.spin_s == LONG_SPIN_S:
-            self.spin_s = BRIEF_SPIN_S
+        self._processes = processes
+        self.spin_s = self._choose_spin_s()
 
     def expect_slow_network(self, batch_bytes: int) -> None:
-        if self._cores_each >= 1 / 2:
-            has_spare_cores = self._cores_each >= 2 and batch_bytes <= LIGHT_BATCH_BYTES
-            self.spin_s = LONG_SPIN_S if has_spare_cores else BRIEF_SPIN_S
+        self._batch_bytes = batch_bytes
+        self.spin_s = self._choose_spin_s()
+
+    def _choose_spin_s(self) -> float:
+        """A member that polls on a crowded host keeps the one it waits for off the core."""
+        cores = self._cores_each / self._processes
+        if self._batch_bytes is None:
+            return SPIN_S if cores >= 1 else 0
+        if cores >= 2 and self._batch_bytes <= LIGHT_BATCH_BYTES:
+            return LONG_SPIN_S
+        return BRIEF_SPIN_S if cores >= 1 / 2 else 0
 
     def bind_to_own_core(self, helper: int = 0) -> None:
         """Call it before a long sleep, and `unbind` after, so that the user's code is never bound.
@@ -44,10 +49,10 @@ class Waiting:
         With cores to spare that is rare, and another gang may be on the same ones.
         """
         if self.spin_s == BRIEF_SPIN_S and self._allowed_cores is None:
-            allowed = os.sched_getaffinity(0)
-            if len(allowed) > 1 and len(allowed) / 2 < self._neighbours <= 2 * len(allowed):
+            allowed, place = os.sched_getaffinity(0), self._place * self._processes + helper
+            if len(allowed) > 1 and len(allowed) / 2 < self._neighbours * self._processes <= 2 * len(allowed):
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
-                    os.sched_setaffinity(0, [sorted(allowed)[(self._place + helper) % len(allowed)]])
+                    os.sched_setaffinity(0, [sorted(allowed)[place % len(allowed)]])
                     self._allowed_cores = allowed
 
     def unbind(self) -> None:

@@ -4,7 +4,9 @@ import contextlib
 import time
 from array import array
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
 
 from drumline.protocol.status_messages import SlowCause
 from drumline.system.linux import CoreWaits
@@ -22,7 +24,10 @@ def until_next_tick_s(interval_s: float) -> float:
 
 
 class Reporter:
-    def __init__(self, link: DriverLink, group: CollectiveGroup) -> None:
+    def __init__(
+        self, link: DriverLink, group: CollectiveGroup, slots: Callable[[], tuple[int, int]]
+    ) -> None:
+        """`slots` gives those that the member has, and those that it could use."""
         self.epochs = 0
         self.rows = 0
         self.data_s = 0.0
@@ -31,7 +36,7 @@ class Reporter:
         self.max_steps: int | None = None
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
-        self.send_at = 0.0
+        self.send_at, self._slots = 0.0, slots
         self._link, self._group, self._core_waits = link, group, CoreWaits()
         self._sent_at, self._waited_s = time.monotonic(), group.waited_s
         self._clock, self._earlier_data_s = StepClock(not group.rank), 0.0
@@ -57,8 +62,10 @@ class Reporter:
         times = self.data_s, compute_s, all_reduce_s
         counts = group.epoch, self.epochs, step, self.rows
         rest = group.batch, self.batch_size, self._core_waits.take_s()
-        metrics, last = self._take_metrics(), (self._clock.take(), self.limit, self.max_steps)
-        self._link.notify(MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last))
+        metrics, (slots, useful) = self._take_metrics(), self._slots()
+        last = self._clock.take(), self.limit, self.max_steps
+        progress = MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last)
+        self._link.notify(replace(progress, slots=slots, useful_slots=useful))
         self._earlier_data_s += self.data_s
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
         self.send_at = now + until_next_tick_s(INTERVAL_S)

@@ -37,6 +37,7 @@ from drumline.training.member.map_reduce.one_thread import one_thread
 from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
 from drumline.training.member.map_reduce.reach import MOST_BYTES, MOST_RESULTS, UNKNOWN, Reach
 from drumline.training.member.map_reduce.seeds import PieceSeeds
+from drumline.training.messages import MemberSpec
 
 Function = Callable[[Rows], Any]
 Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a batch.
@@ -56,6 +57,7 @@ class _Shelved(NamedTuple):
     digest: int | None  # If the rows were shelved before the call.
     form: Form
     rows: int
+    is_for_helpers: bool  # It stays so if the slots change, since other members may have begun on the rest.
 
 
 class _Call:
@@ -78,7 +80,7 @@ class MapReduce:
     its pieces with its own helpers instead.
     """
 
-    def __init__(self, group: CollectiveGroup, purity: Purity, seed: int, slots: int) -> None:
+    def __init__(self, group: CollectiveGroup, purity: Purity, spec: MemberSpec, slots: int) -> None:
         self.is_computing = False
         # Until two replicas of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
@@ -86,7 +88,7 @@ class MapReduce:
         self.purity = purity
         self.findings: defaultdict[str, Findings] = defaultdict(Findings)  # By function.
         self.expects_batch = False  # Whether the last step's batch was given to it.
-        self._group, self._seed, self._seeds = group, str(seed).encode(), PieceSeeds()
+        self._group, self._seed, self._seeds = group, str(spec.seed).encode(), PieceSeeds()
         self._member = group.team.index(group.rank)
         # This step's epoch and index, its batch and that batch's columns, until the batch is used.
         self._batch: tuple[tuple[int, int], Rows, Rows] | None = None
@@ -97,10 +99,32 @@ class MapReduce:
         self._reaches: dict[str, Reach] = {}  # By function.
         self._unshared_calls = 0  # For this many more, it computes just its own pieces.
         self._tensors: list[str] = []  # The columns that this call was given as tensors.
-        self._slots, self._one_thread = slots, one_thread if slots > 1 else contextlib.nullcontext
+        self._bounds = spec.slots_per_worker, max(spec.slots_per_worker, spec.most_slots)
+        self._one_thread = one_thread if self._bounds[1] > 1 else contextlib.nullcontext
+        self.slots, self._useful_slots = self._within_bounds(slots), 0
         self._helpers: dict[str, Helpers] = {}  # By function, the most recently used last.
         self._needs_whole_pieces: set[str] = set()  # The functions that raise for a few rows.
         self._calls_alone = 0  # Less those with helpers.
+
+    @property
+    def keeps_own(self) -> bool:
+        return self._unshared_calls > 0
+
+    def use_slots(self, slots: int) -> None:
+        """Between two calls. The other ranks need not know."""
+        if (slots := self._within_bounds(slots)) != self.slots:
+            self.slots = slots
+            while self._helpers:
+                self._helpers.popitem()[1].end()
+            self._group.waiting.expect_helpers(1)
+
+    def take_useful_slots(self) -> int:
+        """The most that a call could have used, since this was last asked."""
+        useful, self._useful_slots = self._useful_slots, 0
+        return min(useful, 1) if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE else useful
+
+    def _within_bounds(self, slots: int) -> int:
+        return min(max(slots, self._bounds[0]), self._bounds[1])
 
     def on_batch(self, epoch: int, index: int, batch: Rows, is_last: bool) -> None:
         """The loader hands it out. `is_last` is of the whole run, and equal on all ranks."""
@@ -150,8 +174,9 @@ class MapReduce:
         self.purity.cure()
         batch, self._tensors = _as_arrays(batch)
         shelf, shelved = self._shelf_for(batch)
-        digest, form, rows = shelved
+        digest, form, rows, is_for_helpers = shelved
         count, length = cut(rows, piece_rows)
+        self._useful_slots = max(self._useful_slots, count)
         calls, scratch = found.calls, None
         is_due = calls < FIRST_CHECKS or calls % CHECK_EVERY == 0 or found.epoch != place[1]
         # No later check would find what has come to differ since the one before.
@@ -161,6 +186,10 @@ class MapReduce:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds, self._one_thread():
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
+            if self._bounds[0] < self._bounds[1]:
+                # A function may keep scratch space for each length, and those with helpers will have this.
+                with one_thread():
+                    self._answer_to(name, fn, self._probe_of(name, batch, length))
             self.purity.compare_constants(_constants(fn, found, piece_rows))
         found.calls += 1
         constants = _constants(fn, found, piece_rows)
@@ -169,23 +198,23 @@ class MapReduce:
             self._reaches[name] = Reach(found.overwritten)
         key = self._seed + repr((place, self._calls_in_place)).encode()
         call = _Call(fn, key, self._reaches[name], found.result_bytes)
-        if self._slots > 1:
-            with one_thread():
+        with self._one_thread():
+            if is_for_helpers and self.slots > 1:
                 self._compute_with_helpers(name, call, batch, shelf, shelved, piece_rows, terms)
-            result = self._add_directly(shelf, terms, count)
-        elif isinstance(relay := group.exchange, RelayExchange):
-            position = group.begin_call()
-            self._offer_batches(relay, position, call, shelf, form, piece_rows, terms)
-            _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
-            found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-            self._check_help(call, batch, shelf, form, piece_rows)
-            result = self._collect(relay, position, terms)
-        else:
-            _check_unchanged(batch, digest)
-            found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-            self._compute_own(call, shelf, form, piece_rows, terms)
-            self._check_help(call, batch, shelf, form, piece_rows)
-            result = self._add_directly(shelf, terms, count)
+                result = self._add_directly(shelf, terms, count)
+            elif isinstance(relay := group.exchange, RelayExchange):
+                position = group.begin_call()
+                self._offer_batches(relay, position, call, shelf, form, piece_rows, terms)
+                _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
+                found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
+                self._check_help(call, batch, shelf, form, piece_rows)
+                result = self._collect(relay, position, terms)
+            else:
+                _check_unchanged(batch, digest)
+                found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
+                self._compute_own(call, shelf, form, piece_rows, terms)
+                self._check_help(call, batch, shelf, form, piece_rows)
+                result = self._add_directly(shelf, terms, count)
         found.result_bytes = result.nbytes
         if self.is_compared:
             with self._seeds, self._one_thread():
@@ -196,9 +225,7 @@ class MapReduce:
 
     @cached_property
     def _table(self) -> PieceTable:
-        table = PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
-        table.keeps_own = self._slots > 1
-        return table
+        return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
 
     def _compute_with_helpers(
         self,
@@ -210,10 +237,9 @@ class MapReduce:
         piece_rows: int,
         terms: int,
     ) -> None:
-        group, found, (digest, form, rows) = self._group, self.findings[name], shelved
+        group, found, (digest, form, rows, _) = self._group, self.findings[name], shelved
         (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
-        length = length if name in self._needs_whole_pieces else min(length, PROBE_ROWS)
-        probe = {column: values[:length].copy() for column, values in batch.items()}
+        probe = self._probe_of(name, batch, length)
         order = pickle.dumps((probe, self._tensors, call.key, task := (shelf, form, piece_rows, terms)))
         is_helped = count > 1 and helpers.begin(
             call.fn, order, MOST_BYTES + MOST_RESULTS * found.result_bytes
@@ -230,24 +256,28 @@ class MapReduce:
             helpers.end()
             raise
         if is_void:
-            self._table.put(shelf, batch, rows, form, group.flags)
+            self._table.put(shelf, batch, rows, form, group.flags, is_kept=True)
             self._compute_own(call, *task)
         if count > 1 and self._calls_alone < CALLS_ALONE_UNTIL_NOTICE:
             self._calls_alone = max(0, self._calls_alone + (-1 if is_helped and not is_void else 1))
             if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE and not group.rank:
                 print(
-                    f"map_reduce's function uses one of {self._slots} slots, since {helpers.obstacle}",
+                    f"map_reduce's function uses one of {self.slots} slots, since {helpers.obstacle}",
                     file=sys.stderr,
                 )
 
     def _helpers_of(self, name: str) -> Helpers:
-        known, count = self._helpers, min(self._slots, MOST_PIECES) - 1
+        known, count = self._helpers, min(self.slots, MOST_PIECES) - 1
         if not known:
             self._group.waiting.expect_helpers(1 + count)
         known[name] = known.pop(name) if name in known else Helpers(count, self._help, self._group.waiting)
         for each in list(known.values())[:-MOST_HELPED_FUNCTIONS]:
             each.end(f"over {MOST_HELPED_FUNCTIONS} functions take turns")
         return known[name]
+
+    def _probe_of(self, name: str, batch: Rows, length: int) -> Rows:
+        length = length if name in self._needs_whole_pieces else min(length, PROBE_ROWS)
+        return {column: values[:length].copy() for column, values in batch.items()}
 
     def _answer_to(self, name: str, fn: Function, probe: Rows) -> bytes:
         try:
@@ -316,7 +346,6 @@ class MapReduce:
                             f"member got another result for a piece of rank {self._group.rank}. Any member "
                             "may compute any piece, so put what is a rank's own into the batch as a column"
                         )
-        table.keeps_own = self._unshared_calls > 0
 
     def _add_directly(self, shelf: Shelf, terms: int, count: int) -> Array:
         table = self._table
@@ -369,18 +398,19 @@ class MapReduce:
         if not given or batch is not given[1] or not is_same(batch, given[2]):
             self._other_calls, self._key = self._other_calls + 1, self._key + 1
             shelf = Shelf(STEP_SHELVES + self._other_calls % (SHELVES - STEP_SHELVES), self._key)
-            self._table.put(
-                shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags
-            )
-            return shelf, _Shelved(None, form, count)
+            return shelf, self._put(shelf, batch, None)
         shelf, self._batch, self.expects_batch = _shelf_of(*given[0]), None, True
         if shelf.key not in self._shelved:
             self._shelve(shelf, batch)
         return shelf, self._shelved.pop(shelf.key)
 
     def _shelve(self, shelf: Shelf, batch: Rows) -> None:
-        self._table.put(shelf, batch, count := _length_of(batch), form := _form_of(batch), self._group.flags)
-        self._shelved[shelf.key] = _Shelved(_digest_of(batch), form, count)
+        self._shelved[shelf.key] = self._put(shelf, batch, _digest_of)
+
+    def _put(self, shelf: Shelf, batch: Rows, digest_of: Callable[[Rows], int] | None) -> _Shelved:
+        count, form, is_for_helpers = _length_of(batch), _form_of(batch), self.slots > 1
+        self._table.put(shelf, batch, count, form, self._group.flags, is_for_helpers or self.keeps_own)
+        return _Shelved(digest_of(batch) if digest_of else None, form, count, is_for_helpers)
 
 
 def _constants(fn: Function, found: Findings, piece_rows: int) -> dict[str, Any]:
