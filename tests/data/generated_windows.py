@@ -119,6 +119,46 @@ def window_query(seed):
     return frame, dataset(rng, frame), rng.choice(queries)
 
 
+def long_windows(seed):
+    """Rows in bursts around the ends of months and a change of the clocks, and rolling calls on them."""
+    rng = random.Random(seed)
+    frame, step = table(rng, 400), rng.choice([1, 15, 1440])
+    spread = rng.choice([3, 600, 5000, 50_000]) // step + 1
+    days = rng.choice([[28, 59, 60, 91], [300, 301, 302], [0]])
+    minutes = [1440 * rng.choice(days) + step * rng.randrange(spread) for _ in range(frame.height)]
+    odd = [
+        rng.choice([float("nan"), float("inf"), -float("inf")]) if rng.random() < 0.01 else 0.0
+        for _ in minutes
+    ]
+    minute = pl.when(t.is_not_null()).then(pl.Series(minutes))
+    moment = pl.lit(dt.datetime(2023, 12, 31)) + pl.duration(minutes=minute)
+    time = rng.choice(
+        [
+            minute.cast(rng.choice([pl.Int32, pl.UInt64])),
+            moment.dt.date(),
+            moment.dt.cast_time_unit(rng.choice(["ms", "ns"])),
+            moment.dt.replace_time_zone("UTC").dt.convert_time_zone("Europe/Paris"),
+        ]
+    )
+    frame = frame.with_columns(time=time, odd=x + pl.Series(odd))
+    lengths = (
+        ["1i", "2000i", "90000i"] if frame["time"].dtype.is_integer() else ["5h", "1d", "36h", "28d", "1mo"]
+    )
+    keys, calls = rng.choice([None, "k", ["k", "j"]]), {}
+    for at in range(5):
+        name = rng.choice(["sum", "mean", "min", "max", "var", "std"])
+        values = [n, x, x.cast(pl.Float32), pl.col("odd"), x > 0]
+        values += [pl.duration(seconds=n), when.dt.date()] if name in ("min", "max") else []
+        options = {
+            "closed": rng.choice(["left", "right", "both", "none"]),
+            "min_samples": rng.choice([0, 1, 9]),
+        }
+        call = getattr(rng.choice(values), f"rolling_{name}_by")("time", rng.choice(lengths), **options)
+        calls[f"r{at}"] = call.over(keys) if keys else call
+    print(calls)
+    return frame, calls
+
+
 def asof_pair(seed):
     """An as-of join of unsorted datasets, and Polars' result on sorted frames, in the left one's order."""
     rng = random.Random(seed)

@@ -10,7 +10,7 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.planner import sizes
-from tests.data.generated_windows import asof_pair, n, t, table, when, window_query, x
+from tests.data.generated_windows import asof_pair, long_windows, n, t, table, when, window_query, x
 
 SEEDS = int(os.environ.get("WINDOW_SEEDS", 60))
 ROWS = table(random.Random(1), 300)
@@ -36,9 +36,18 @@ def test_a_generated_window_equals_polars_in_the_same_order(connected, monkeypat
 @pytest.mark.parametrize("seed", range(SEEDS // 2))
 def test_a_generated_asof_join_equals_polars_in_the_left_order(connected, monkeypatch, seed):
     if seed % 3:
-        cut_small(monkeypatch, [600, 4000][seed % 2])
+        cut_small(monkeypatch, [600, 4000][seed % 2], [0, 2**20][seed // 2 % 2])
     joined, expected = asof_pair(seed)
     assert_frame_equal(joined.collect(), expected)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 3))
+def test_a_window_over_many_partitions_equals_polars_and_holds_none_whole(connected, monkeypatch, seed):
+    frame, calls = long_windows(seed)
+    cut_small(monkeypatch, [1500, 6000][seed % 2])
+    monkeypatch.setattr(sizes, "KEY_BYTES", 4 * sizes.BLOCK_BYTES)
+    found = dl.from_polars(frame).with_columns(**calls).collect()
+    assert_frame_equal(found, frame.with_columns(**calls), abs_tol=1e-3)
 
 
 WRITTEN_BY_HAND = [
@@ -125,7 +134,7 @@ def test_a_function_after_a_window_still_sees_whole_keys(connected, monkeypatch)
     assert_frame_equal(counts.collect(), ROWS.group_by("j").len(), check_row_order=False)
 
 
-@pytest.mark.parametrize("window", [x.shift(250), x.rolling_sum_by("when", "10y")])
+@pytest.mark.parametrize("window", [x.shift(250), x.rolling_median_by("when", "10y")])
 def test_a_window_that_reaches_too_far_is_refused(connected, monkeypatch, window):
     cut_small(monkeypatch, 600)
     monkeypatch.setattr(sizes, "KEY_BYTES", 2000)

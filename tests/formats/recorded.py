@@ -132,6 +132,15 @@ def sorted_for_a_function():
     return keyed.sort("id", descending=True).map_batches(lambda frame: frame, schema=keyed.schema)
 
 
+def over_time():
+    """Sums of floats show where the sorted rows were cut."""
+    rows = dl.range(1_500_000).with_columns(key=c("id") % 5 // 4, at=c("id") * 7919 % 10**6, x=c("id").sqrt())
+    hourly = dl.range(1000).select(at=c("id") * 1000, wind=c("id") % 7)
+    sums = c("x").cum_sum().over("key", order_by="at") + c("x").rolling_sum_by("at", "900000i").over("key")
+    rows = rows.with_columns(sums=sums).join_asof(hourly, on="at")
+    return rows.select(id=(c("sums") * 2**20).cast(pl.Int64) + c("wind"))
+
+
 def scattered():
     return (
         dl.range(2_000_000)
@@ -148,6 +157,7 @@ DATASETS = {
     "wide-keys": wide_keys,
     "fenced": fenced,
     "sorted": sorted_for_a_function,
+    "over-time": over_time,
 }
 
 

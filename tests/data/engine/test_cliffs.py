@@ -11,7 +11,6 @@ import drumline as dl
 from drumline.data.logical import expressions
 from drumline.data.operators import hot_keys, joins
 from drumline.data.planner import aggregates, planner
-from drumline.data.planner import joins as join_planning
 from drumline.data.planner.nested_aggregates import with_inner_values
 from tests.support.waiting import wait_for
 
@@ -216,7 +215,7 @@ def test_the_session_answers_while_a_query_is_planned(module, name, monkeypatch)
 
 @pytest.mark.parametrize("limit", [("STAGE_BROADCAST_BYTES", 40_000), ("STAGE_BROADCASTS", 2)])
 def test_a_stage_holds_only_so_many_broadcast_sides(monkeypatch, limit):
-    monkeypatch.setattr(join_planning, *limit)
+    monkeypatch.setattr(f"drumline.data.planner.node.{limit[0]}", limit[1])
     found, expected = both(3000, lambda rows: rows)
     for at in range(5):  # Two of these sides fit.
         sides = both(1000, lambda rows, at=at: rows.select(c("id") * (at + 1), c("id").alias(f"v{at}")))

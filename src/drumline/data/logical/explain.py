@@ -68,7 +68,10 @@ def _describe(node: Plan) -> str:
             order = f", in order of {', '.join(map(str, node.order_by))}" if node.order_by else ""
             return f"{calls or 'nothing'} over {', '.join(map(str, node.keys)) or 'all rows'}{order}"
         case JoinAsof():
-            return f"join_asof: shuffle by ranges of {', '.join([*node.left_by, node.left_on])}"
+            small = (
+                f"broadcast a right side that measures {sizes.BROADCAST_BYTES // 2 // sizes.MIB} MiB or less"
+            )
+            return f"join_asof: {small}, or shuffle by ranges of {', '.join([*node.left_by, node.left_on])}"
         case nodes.Join():
             how = (
                 f"broadcast a side that measures {sizes.BROADCAST_BYTES // sizes.MIB} MiB or less, or shuffle"

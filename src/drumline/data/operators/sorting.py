@@ -50,16 +50,21 @@ class SortOrder:
         """
         targets, unsure = np.zeros(frame.height, np.int64), np.arange(frame.height)
         first_ties = np.zeros(bounds.height, np.int64)  # For each bound, the first that has tied with it.
-        for name, *direction in zip(self.by, self.descending, self.nulls_last, strict=True):
+        for at, (name, *direction) in enumerate(zip(self.by, self.descending, self.nulls_last, strict=True)):
             if bounds.is_empty() or not len(unsure) or not _is_searchable(frame[name].dtype):
                 break
-            edges = _searchable(bounds[name])
-            values = frame[name] if len(unsure) == frame.height else frame[name].gather(unsure)
+            edges, is_all = _searchable(bounds[name]), len(unsure) == frame.height
+            values = frame[name] if is_all else frame[name].gather(unsure)
             codes, width = _codes(edges, _searchable(values), *direction), 2 * bounds.height + 3
             of_bounds = first_ties * width + _codes(edges, edges, *direction)
-            of_rows = targets[unsure] * width + codes
-            first_ties, targets[unsure] = (_search(of_bounds, each) for each in (of_bounds, of_rows))
-            unsure = unsure[of_bounds.take(targets[unsure], mode="clip") == of_rows]
+            first_ties = _search(of_bounds, of_bounds)
+            # The first key has so few codes that each is searched once.
+            wanted = targets[unsure] * width + codes if at else np.arange(width)
+            found = _search(of_bounds, wanted)
+            is_tied = of_bounds.take(found, mode="clip") == wanted
+            found, is_tied = (found, is_tied) if at else (found.take(codes), is_tied.take(codes))
+            targets[slice(None) if is_all else unsure] = found
+            unsure = unsure.compress(is_tied)
         if len(unsure):
             both = pl.concat([bounds, self.keys(frame)[unsure]]).lazy().with_row_index("__drumline_place")
             places = collect(self.sort(both).select("__drumline_place")).to_series().to_numpy()

@@ -26,42 +26,55 @@ from drumline.data.operators.steps import collect
 
 Names = tuple[str, ...]
 
+_RUN = "__drumline_run"
+
 
 def whole(frames: Frames) -> pl.DataFrame:
     return codec.merge(list(frames))
 
 
 class SortKeyByKey(Sort):
-    """Polars sorts by a text and a time five times faster in two stable passes, if the texts repeat."""
+    """A stable pass for each key, from the last. Logs that come in the order of time skip one."""
 
     operator = "sort"
 
     def apply(self, *frames: pl.LazyFrame) -> pl.LazyFrame:
-        schema = frames[0].collect_schema()
-        if all(schema[name].is_numeric() or schema[name].is_temporal() for name in self.by):
-            return super().apply(*frames)
         return frames[0].map_batches(self._sort)  # Its optimiser would make one sort of a lazy chain.
 
     def _sort(self, frame: pl.DataFrame) -> pl.DataFrame:
-        order = pl.int_range(frame.height, dtype=pl.get_index_type(), eager=True)
+        order = None
         for name, descending, nulls_last in reversed(
             [*zip(self.by, self.descending, self.nulls_last, strict=True)]
         ):
-            keys = pl.DataFrame({"key": frame[name].gather(order), "row": order})
-            order = keys.sort("key", descending=descending, nulls_last=nulls_last, maintain_order=True)["row"]
-        return frame[order]
+            key = frame[name].alias("") if order is None else frame[name].alias("").gather(order)
+            if (moves := stable_order(key, descending, nulls_last)) is not None:
+                order = moves if order is None else order.gather(moves)
+        return frame if order is None else frame[order]
 
 
-def _evaluate(frame: pl.DataFrame, keys: Names, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
+def stable_order(key: pl.Series, descending: bool = False, nulls_last: bool = False) -> pl.Series | None:
+    """None if the values are seen to be in order. Polars' `arg_sort` may swap equal ones."""
+    is_plain = key.dtype.is_numeric() or key.dtype.is_temporal() or key.dtype == pl.String
+    if is_plain and not key.has_nulls() and key.is_sorted(descending=descending):
+        return None
+    rows = key.to_frame("key").with_row_index("row").lazy()
+    rows = rows.sort("key", descending=descending, nulls_last=nulls_last, maintain_order=True)
+    return collect(rows.select("row")).to_series()
+
+
+def evaluate(frame: pl.DataFrame, keys: Names, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
     """Each expression may read the earlier ones."""
     is_one_key = not keys or frame[list(keys)][[0, -1]].n_unique() == 1
     rows = frame.rechunk().lazy()
+    if not is_one_key:  # Polars then takes each group as a slice.
+        key = pl.struct(keys) if len(keys) > 1 else pl.col(keys)
+        rows = rows.with_columns(key.rle_id().set_sorted().alias(_RUN))
     for expression in expressions:
-        rows = rows.with_columns(over(expression, () if is_one_key else keys))
-    return collect(rows)
+        rows = rows.with_columns(over(expression, () if is_one_key else [_RUN]))
+    return collect(rows.drop(_RUN, strict=False))
 
 
-def _has_key_of(row: pl.DataFrame, keys: Names) -> pl.Expr:
+def has_key_of(row: pl.DataFrame, keys: Names) -> pl.Expr:
     return pl.all_horizontal(True, *(pl.col(key).eq_missing(pl.lit(row[key]).first()) for key in keys))
 
 
@@ -75,10 +88,11 @@ class TimeSpan:
         key = pl.struct(keys).rle_id() if keys else pl.lit(0)
         rows = whole(ends).select(key.alias("key"), self.ticks.alias("time")).rows()
         firsts, lasts, runs = rows[::2], rows[1::2], []
+        start = stop = 0  # Neither moves back.
         for at, (first, last) in enumerate(zip(firsts, lasts, strict=True)):
-            start, stop = at, at + 1
-            while start and self._reaches(first, lasts[start - 1], self.length):
-                start -= 1
+            while start < at and not self._reaches(first, lasts[start], self.length):
+                start += 1
+            stop = max(stop, at + 1)
             while stop < len(firsts) and self._reaches(firsts[stop], last, 0):
                 stop += 1
             runs.append((start, stop))
@@ -103,13 +117,16 @@ def read_with_overlap(
 ) -> Frames:
     """Evaluates the expressions on a partition and the rows around it, and keeps the partition's rows."""
     before, rows, after = (whole(blocks(context, each)) for each in refs)
-    before = before.filter(_has_key_of(rows.head(1), keys))
-    after = after.filter(_has_key_of(rows.tail(1), keys))
+    before = before.filter(has_key_of(rows.head(1), keys))
+    after = after.filter(has_key_of(rows.tail(1), keys))
     if span is not None:
-        ticks = span.ticks.cast(pl.Int128)
-        first, last = (pl.lit(each, pl.Int128) for each in rows[[0, -1]].select(ticks).to_series())
-        before, after = before.filter(first - ticks <= span.length), after.filter(ticks == last)
-    frame = _evaluate(pl.concat([before, rows, after]), keys, expressions)
+        first, last = rows[[0, -1]].select(span.ticks).to_series()
+        earliest = None if first is None else first - span.length
+        before, after = (
+            before.filter(span.ticks >= pl.lit(earliest)),
+            after.filter(span.ticks == pl.lit(last)),
+        )
+    frame = evaluate(pl.concat([before, rows, after]), keys, expressions)
     yield frame.slice(before.height, rows.height)
 
 
@@ -124,7 +141,7 @@ class RunningCalls:
     def last_states(self, context: Context, frames: Frames) -> Frames:
         """A partition's last key, and the states that its own rows leave."""
         rows = self._operands(whole(frames))
-        rows = rows.filter(_has_key_of(rows.tail(1), self.keys))
+        rows = rows.filter(has_key_of(rows.tail(1), self.keys))
 
         def state(call: Running, name: str) -> pl.Expr:
             values, dtype = pl.col(name), rows.schema[name]
@@ -140,7 +157,7 @@ class RunningCalls:
     def accumulate(self, context: Context, frames: Frames) -> Frames:
         """From the `last_states` of all partitions, the states after each."""
         states = self._run(self._directed(whole(frames)))
-        yield self._directed(_evaluate(states, self.keys, [pl.col(list(self.calls)).forward_fill()]))
+        yield self._directed(evaluate(states, self.keys, [pl.col(list(self.calls)).forward_fill()]))
 
     def resume(self, states: Broadcast, context: Context, frames: Frames) -> Frames:
         frame, previous = whole(frames), context.position + (1 if self.reverse else -1)
@@ -156,7 +173,7 @@ class RunningCalls:
         return self._directed(collect(frame.lazy().select(*self.keys, **operands)))
 
     def _run(self, rows: pl.DataFrame) -> pl.DataFrame:
-        return _evaluate(rows, self.keys, [call.of(pl.col(name)) for name, (call, _) in self.calls.items()])
+        return evaluate(rows, self.keys, [call.of(pl.col(name)) for name, (call, _) in self.calls.items()])
 
 
 def count_repeats(context: Context, keys: Frames) -> None:
@@ -197,7 +214,7 @@ def add_constants(values: Broadcast, names: Names, context: Context, frames: Fra
 
 def by_place(starts: NDArray[np.int64], context: Context, frame: pl.DataFrame, count: int) -> Routed:
     """Routes results to the partitions of the input that their rows came from."""
-    return frame, np.searchsorted(starts, frame[PLACE].to_numpy(), "right") - 1
+    return frame, pl.Series(starts).search_sorted(frame[PLACE], "right").to_numpy() - 1
 
 
 def read_with_results(
@@ -206,6 +223,12 @@ def read_with_results(
     """A partition of the input, beside the results that `by_place` sent it."""
     rows, results = whole(blocks(context, wanted[0])), shuffled.share(context, wanted[1]).whole()
     assert results.height == rows.height
-    places, order = results[PLACE].to_numpy(), np.empty(rows.height, np.uint32)
-    order[places - places.min()] = np.arange(rows.height, dtype=np.uint32)
-    yield rows.hstack(results.drop(PLACE)[order])
+    places = results[PLACE].to_numpy()
+    yield rows.hstack(results.drop(PLACE)[inverse(places - places.min())])
+
+
+def inverse(order: NDArray[np.integer]) -> pl.Series:
+    """The order that undoes this one."""
+    undoing = np.empty(len(order), np.uint32)
+    undoing[order] = np.arange(len(order), dtype=np.uint32)
+    return pl.Series(undoing)

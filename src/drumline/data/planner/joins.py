@@ -17,9 +17,6 @@ from drumline.data.planner.node import NodePlanner, as_broadcast
 from drumline.data.planner.shuffle_joins import require_schema, shuffle_join
 from drumline.data.scheduler.stage import Stage
 
-STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
-STAGE_LESSER_BYTES = 4 * sizes.MIB  # Of the sides but the largest, since each has an index too.
-STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
 HOT_REPEATS = 64  # With fewer rows for each key, a broadcast side never has the other's pairs counted.
 
 
@@ -98,14 +95,14 @@ class JoinPlanner:
         merged = stored.as_one().then(None, key_sets.merge_words)
         words, needs = await self.planner.broadcast(merged, "key set")
         in_set = key_sets.KeySetJoin(self.node.left_on[0], self.node.how == "semi", words)
-        left = await self._with_room_for(stored.size, left)
+        left = await self.planner.with_room_for(stored.size, left)
         return left.then(self.node.operator, in_set, needs, unchanged=left.schema or ())
 
     async def _broadcast_join(self, side: int, stored: StoredBlocks, passing: Flow) -> Flow:
         node, spec = self.node, self.spec
         rows, needs = await self._broadcast(stored, side)
         step = joins.BroadcastJoin(spec, side, rows)
-        passing = await self._with_room_for(stored.size, passing)
+        passing = await self.planner.with_room_for(stored.size, passing)
         if passing.stored and self.planner.is_coarse and not passing.branches[0].is_by_task:
             # Each executor that takes part indexes the whole side, so it should have as much to pass.
             least = sizes.partition_bytes(passing.stored.size, is_coarse=True)
@@ -138,18 +135,6 @@ class JoinPlanner:
         notes = (part.layout for part in stage.parts)
         ends = itertools.accumulate((int(rows) for note in notes for rows in note.split()), initial=0)
         return stored.between(list(itertools.pairwise(ends)))
-
-    async def _with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
-        """Ends the flow's stage if its executors could not hold another broadcast side."""
-        held = ([*branch.broadcast_sizes, side_bytes] for branch in flow.branches)
-        is_full = any(
-            sum(each) > min(STAGE_BROADCAST_BYTES, max(each) + STAGE_LESSER_BYTES)
-            or len(each) > STAGE_BROADCASTS
-            for each in held
-        )
-        if self.planner.choose("ends stage", is_full):
-            return self.planner.reread(await self.planner.store("passing", flow), "passing")
-        return flow
 
 
 def _for_shuffle(spec: joins.JoinSpec, side: int, flow: Flow) -> Flow:

@@ -20,6 +20,10 @@ from drumline.protocol.store_messages import Keep
 
 T = TypeVar("T")
 
+STAGE_BROADCAST_BYTES = 40 * sizes.MIB  # One side of the largest size, and any small ones.
+STAGE_LESSER_BYTES = 4 * sizes.MIB  # Of the sides but the largest, since each has an index too.
+STAGE_BROADCASTS = 8  # However small its side, a join may hold a frame while later steps work.
+
 
 def as_broadcast(stage: Stage) -> tuple[blocks.Broadcast, Stage | None]:
     """What the stage wrote whole, and the stage itself if that has rows, which its readers then need."""
@@ -50,6 +54,11 @@ class NodePlanner(ABC):
         return ShufflePlanner(
             self.query, self.key, self.is_coarse, calls_functions(self.part_of or self.node)
         )
+
+    @property
+    def is_of_0_7(self) -> bool:
+        """A run that release 0.7.0 began must get the same blocks, and so its stages and cuts."""
+        return self.query.saved.version < 8
 
     def choose(self, name: str, value: T) -> T:
         return self.query.choose(f"{self.key}.{name}", value)
@@ -86,6 +95,18 @@ class NodePlanner(ABC):
 
     async def broadcast(self, flow: Flow, role: str = "broadcast") -> tuple[blocks.Broadcast, Stage | None]:
         return as_broadcast(await self.run(role, flow, blocks.write_whole, "broadcast"))
+
+    async def with_room_for(self, side_bytes: int, flow: Flow) -> Flow:
+        """Ends the flow's stage if its executors could not hold another broadcast side."""
+        held = ([*branch.broadcast_sizes, side_bytes] for branch in flow.branches)
+        is_full = any(
+            sum(each) > min(STAGE_BROADCAST_BYTES, max(each) + STAGE_LESSER_BYTES)
+            or len(each) > STAGE_BROADCASTS
+            for each in held
+        )
+        if self.choose("ends stage", is_full):
+            return self.reread(await self.store("passing", flow), "passing")
+        return flow
 
     def scan_again(self, flow: Flow, names: tuple[str, ...]) -> Flow | None:
         """These columns of the input, if it is a columnar scan. Reading them twice beats storing all."""

@@ -36,7 +36,7 @@ from drumline.data.operators import blocks, exchange, expansion, groups, sorting
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, few_groups, functions, key_splits, sizes, subsets
+from drumline.data.planner import aggregates, few_groups, functions, key_splits, sizes, sorts, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
@@ -381,23 +381,8 @@ class _Operators(NodePlanner):
         self.check(stored.schema)
         if self.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
             return stored.as_one().then(None, sorting.merge_all).fuse(node.operator, sort)
-        order = sorting.SortOrder(node.by, node.descending, node.nulls_last)
-        range_bytes = max(sizes.partition_bytes(stored.size, self.is_coarse), sizes.BLOCK_BYTES // 2)
-        count = self.choose("buckets", sizes.ceil_div(stored.size, range_bytes))
-        offsets = list(itertools.accumulate(_rows_by_partition(flow := self.reread(stored)), initial=0))
-        flow = flow.then(node.operator, steps.AddRowIndex(sorting.ROW_NUMBER, offsets, pl.Int64))
-        step = self.choose("sample step", max(stored.rows // (count * sorting.SAMPLES_PER_BUCKET), 1))
-        sample = partial(sorting.sample_keys, order, step)
-        samples = await self.store("samples", flow.then("sample", sample, schema=None))
-        bounds, needs = await self.broadcast(
-            samples.as_one().then("sort", partial(sorting.choose_bounds, order, count))
-        )
-        if needs is not None:
-            flow = replace(flow, branches=tuple(replace(branch, whole=(needs,)) for branch in flow.branches))
-        shuffle = await self.shuffles.into(count, flow, partial(sorting.by_range, order, bounds))
-        ranges = sizes.runs(shuffle.bucket_sizes, self.choose("range bytes", sizes.BLOCK_BYTES // 2))
-        reader = partial(sorting.ReadRange, order=order)
-        return shuffle.reduce(ranges, node.by, reader).fuse(node.operator, sort)
+        flow = self.reread(stored)
+        return await sorts.by_ranges(self, node, flow, _rows_by_partition(flow), stored.size)
 
 
 def _call(node: nodes.MapBatches, flow: Flow) -> Flow:

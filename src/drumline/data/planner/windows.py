@@ -38,8 +38,10 @@ from drumline.data.logical.window_nodes import (
 from drumline.data.operators import asof, blocks, joins, sorting, steps, windows
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.exchange import ByHash, Shuffled
-from drumline.data.planner import sizes
+from drumline.data.operators.long_windows import LongCall, LongWindows
+from drumline.data.planner import sizes, sorts
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
+from drumline.data.planner.joins import keeps_all_rows
 from drumline.data.planner.node import NodePlanner
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import OutOfSpaceError, PlanError
@@ -102,9 +104,9 @@ class WindowPlanner:
             used = _read_by([*node.keys, *node.order_by, *node.expressions], flow)
             if operands := self.planner.scan_again(flow, used):
                 return await self._group_window(node, flow, operands)
-        stored = await self.planner.store("input 0", flow)
         if isinstance(node, JoinAsof):
-            return await self._join_asof(node, stored, inputs[1])
+            return await self._join_asof(node, *inputs)
+        stored = await self.planner.store("input 0", flow)
         node.output_schema(_schema(stored))  # Checks what had to wait for a function's columns.
         if self.planner.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
             assert isinstance(node, Window | Totals)
@@ -262,19 +264,40 @@ class WindowPlanner:
 
     async def _ordered_window(self, node: OrderedWindow, stored: StoredBlocks) -> Flow:
         rows = self._cut("input", stored, _RESULT_BYTES * len(node.outputs))
-        keys, flow = tuple(node.named_keys), rows.flow
+        keys, flow, rounds = tuple(node.named_keys), rows.flow, _rounds(node.expressions)
         if needs_sort := bool(node.keys or node.order_by):
-            flow = _with_columns(rows.numbered, node.named_keys | node.named_order)
-            flow = _select(flow, [PLACE, *keys, *node.named_order, *_read_by(node.expressions, flow)])
-            flow = await self._sorted(flow, keys, node)
-        for at, calls in enumerate(_rounds(node.expressions)):
+            keys, flow = await self._sorted_operands(node, rows)
+        for at, calls in enumerate(rounds):
             role = f"round {at}"
+            if needs_sort and not self.planner.is_of_0_7:
+                wanted = {PLACE, *keys, *node.outputs, *_read_by([*itertools.chain(*rounds[at:])], flow)}
+                flow = _select(flow, [name for name in _schema(flow) if name in wanted])
             if at or needs_sort:
                 stored = await self.planner.store(role, flow)
             flow = await self._round(role, self._cut(role, stored, _RESULT_BYTES * len(calls)), keys, calls)
         if needs_sort:
             return await self._with_results(rows, _select(flow, [PLACE, *node.outputs]))
         return _select(flow, [*_schema(rows.stored), *node.outputs])
+
+    async def _sorted_operands(self, node: OrderedWindow, rows: _Cut) -> tuple[Names, Flow]:
+        """The names of the keys, and each row's place with the columns that the window reads."""
+        named, read = node.named_keys | node.named_order, _read_by(node.expressions, rows.flow)
+        if self.planner.is_of_0_7:
+            flow = _select(_with_columns(rows.numbered, named), [PLACE, *named, *read])
+            return tuple(node.named_keys), await self._sorted(flow, tuple(node.named_keys), node)
+        by: dict[str, pl.Expr] = {}
+        for name, key in named.items():  # A key that is also an operand is shuffled once.
+            own = name_of(key) if key.meta.is_column() else ""
+            by[own if own.isidentifier() and own not in by else name] = key
+        flow = _select(_with_columns(rows.numbered, by), [*dict.fromkeys([PLACE, *by, *read])])
+        plain = (False,) * len(node.keys)
+        sort = windows.SortKeyByKey(
+            (_source(flow),), tuple(by), plain + node.descending, plain + node.nulls_last
+        )
+        heights = np.diff(rows.bounds).tolist()
+        size = _likely_bytes(_schema(flow), rows.stored)
+        ranges = await sorts.by_ranges(self.planner.part("sort", sort), sort, flow, heights, size)
+        return tuple(by)[: len(node.keys)], replace(ranges, schema=flow.schema)
 
     async def _round(self, role: str, rows: _Cut, keys: Names, calls: list[pl.Expr]) -> Flow:
         typed = without_rows(_schema(rows.stored))
@@ -314,6 +337,13 @@ class WindowPlanner:
             sink = partial(span.note_neighbours, keys)
             stage = await self.planner.run(f"{role} overlap", ends.as_one(), sink, "overlap")
             runs = msgspec.msgpack.decode(stage.parts[0].layout)
+            is_long = any(start < at - 1 or stop > at + 2 for at, (start, stop) in enumerate(runs))
+            if is_long and not self.planner.is_of_0_7:
+                found = [LongCall.of(call, without_rows(_schema(stored))) for call in calls]
+                if long := [each for each in found if each]:
+                    others = [call for call, each in zip(calls, found, strict=True) if not each]
+                    flow = await self._overlapped(f"{role} rest", rows, keys, others) if others else rows.flow
+                    return await self._long(role, rows, LongWindows(keys, long), flow)
             around = [(rows.bounds[start], rows.bounds[stop]) for start, stop in runs]
         before = stored.between([(wide[0], mine[0]) for wide, mine in zip(around, own, strict=True)])
         after = stored.between([(mine[1], wide[1]) for wide, mine in zip(around, own, strict=True)])
@@ -325,33 +355,74 @@ class WindowPlanner:
         reader = partial(windows.read_with_overlap, before.branches[0].reader, keys, tuple(calls), span)
         return Flow((Branch(reader, inputs),), (self.node.operator,), stored.size)
 
+    async def _long(self, role: str, rows: _Cut, calls: LongWindows, flow: Flow) -> Flow:
+        index, needs = await self._summary(f"{role} long", rows.flow, calls.pieces, calls.index)
+        assert needs is not None
+        noted = msgspec.msgpack.decode(needs.parts[0].layout)
+        places = {
+            number: (rows.bounds[partition] + offset, rows.bounds[partition] + offset + height)
+            for each in noted.values()
+            for number, partition, offset, height in each
+        }
+        [edges], [own], inputs = rows.stored.between([*places.values()]).branches, flow.branches, []
+        pieces = dict(zip(places, edges.inputs, strict=False))
+        for at, each in enumerate(own.inputs):
+            wanted = {number: pieces[number] for number, *_ in noted.get(at, ())}
+            refs = {number: piece.value for number, piece in wanted.items()}
+            tasks = [task for part in (each, *wanted.values()) for task in part.tasks]
+            inputs.append(Input((each.value, refs), each.size, tasks))
+        reader = partial(calls.read, own.reader, edges.reader, index)
+        return Flow((Branch(reader, inputs, whole=(needs,)),), (self.node.operator,), rows.stored.size)
+
     # As-of joins.
 
-    async def _join_asof(self, node: JoinAsof, left: StoredBlocks, right: Flow) -> Flow:
-        if right.schema is None:
-            right = self.planner.reread(await self.planner.store("input 1", right), "input 1")
+    async def _join_asof(self, node: JoinAsof, left: Flow, right: Flow) -> Flow:
+        planner = self.planner
+        if left.schema is None or planner.is_of_0_7:
+            left = planner.reread(await planner.store("input 0", left))
+        may_be_small = right.estimated_bytes <= sizes.BROADCAST_BYTES or not keeps_all_rows(node.inputs[1])
+        if right.schema is None or planner.choose("measures", may_be_small and not planner.is_of_0_7):
+            right = planner.reread(await planner.store("input 1", right), "input 1")
         schema = node.output_schema(_schema(left), _schema(right))
         assert schema is not None
         added = {name: dtype for name, dtype in schema.items() if name not in _schema(left)}
-        if not (left.rows and added):
-            nulls = {name: pl.lit(None, dtype) for name, dtype in added.items()}
-            return _with_columns(self.planner.reread(left), nulls)
-        rows = self._cut("input", left, _RESULT_BYTES * len(added))
+        nulls = {name: pl.lit(None, dtype) for name, dtype in added.items()}
+        if not added:
+            return _with_columns(left, nulls)
         keys = (*node.right_by, node.right_on)
-        left_names = dict(zip((*node.left_by, node.left_on), keys, strict=True))
         types = _schema(left)[node.left_on], _schema(right)[node.right_on]
         times = [pl.DataFrame(schema={"": each}) for each in types]
         [time_type] = pl.concat(times, how="vertical_relaxed").dtypes
-        right = _with_columns(right, {node.right_on: pl.col(node.right_on).cast(time_type)})
-        empty = {name: pl.lit(None, dtype).alias(name) for name, dtype in _schema(right).items()}
-        as_right = empty | {
-            key: pl.col(name).cast(_schema(right)[key]).alias(key) for name, key in left_names.items()
-        }
+        typed = {node.right_on: pl.col(node.right_on).cast(time_type)}
+        left_keys = {}
         for name, key in zip(node.left_by, node.right_by, strict=True):
+            left_keys[name] = same = pl.col(name).cast(_schema(right)[key])
             if (dtype := _schema(left)[name]) != _schema(right)[
                 key
             ]:  # A key that the cast rounds has no match.
-                as_right[key] = pl.when(as_right[key].cast(dtype) == pl.col(name)).then(as_right[key])
+                left_keys[name] = pl.when(same.cast(dtype) == pl.col(name)).then(same)
+        left_keys[node.left_on] = pl.col(node.left_on).cast(time_type)
+        join = asof.AsofJoin(
+            steps.Operation(node.operator, cut_loose(node).of_sorted), keys, left_keys, added
+        )
+        # It grows by two times for each row.
+        is_small = right.stored is not None and right.stored.size <= sizes.BROADCAST_BYTES // 2
+        if planner.choose("broadcasts", is_small and not planner.is_of_0_7) and right.stored:
+            in_order = _with_columns(right.stored.as_one(), typed).then(None, join.sort_whole_side)
+            side, needs = await planner.broadcast(in_order)
+            left = await planner.with_room_for(2 * right.stored.size, left)
+            estimate = left.estimated_bytes * len(schema) // len(_schema(left))
+            step = partial(join.match_whole_side, side)
+            return left.then(node.operator, step, needs, estimated_bytes=estimate, may_grow=True)
+        if not (stored := await planner.store("input 0", left)).rows:
+            return _with_columns(planner.reread(stored), nulls)
+        rows = self._cut("input", stored, _RESULT_BYTES * len(added))
+        return await self._sort_both(node, join, rows, _with_columns(right, typed))
+
+    async def _sort_both(self, node: JoinAsof, join: asof.AsofJoin, rows: _Cut, right: Flow) -> Flow:
+        keys = join.keys
+        as_right = {name: pl.lit(None, dtype).alias(name) for name, dtype in _schema(right).items()}
+        as_right |= {key: each.alias(key) for key, each in zip(keys, join.left_keys.values(), strict=True)}
         candidates = right.then(None, steps.DropNullKeys(keys))
         sides = [
             _select(rows.numbered, [PLACE, *as_right.values()]),
@@ -360,8 +431,6 @@ class WindowPlanner:
         both = await self._run("concat", nodes.Concat(tuple(map(_source, sides))), *sides)
         stored = await self.planner.store("sorted", await self._sorted(both, keys))
         flow = self._cut("sorted", stored, 0).flow
-        sorted_join = steps.Operation(node.operator, cut_loose(node).of_sorted)
-        join = asof.AsofJoin(sorted_join, keys, left_names, added)
         outer, needs = await self._summary("outer rows", flow, join.outer_rows, join.merge_outer_rows)
         return await self._with_results(rows, flow.then(node.operator, partial(join.match, outer), needs))
 
@@ -427,6 +496,18 @@ def _span(calls: Sequence[pl.Expr], flow: Flow) -> windows.TimeSpan | None:
     elif dtype == pl.Date:
         tick_ns = 86_400 * 10**9
     return windows.TimeSpan(time.to_physical(), sizes.ceil_div(max(lengths), tick_ns))
+
+
+def _likely_bytes(schema: pl.Schema, stored: StoredBlocks) -> int:
+    """Of these columns for the stored rows, whose texts and lists are taken to be of one size."""
+
+    def sizes_of(schema: pl.Schema) -> tuple[int, int]:
+        fixed = {name: dtype for name, dtype in schema.items() if dtype.is_numeric() or dtype.is_temporal()}
+        row_bytes = int(pl.DataFrame(schema=fixed).clear(64).estimated_size()) // 64
+        return stored.rows * row_bytes, len(schema) - len(fixed)
+
+    (fixed, others), (all_fixed, all_others) = sizes_of(schema), sizes_of(_schema(stored))
+    return fixed + others * max((stored.size - all_fixed) // max(all_others, 1), 8 * stored.rows)
 
 
 def _check_overlap(size: int) -> None:
