@@ -1,8 +1,13 @@
-# A stored call counts before its step has ended (open)
+# A stored call counted before its step had ended
 
-**How it shows.** A step registers an exit handler and returns `dl.later`. Its machine is lost during the call. The job exits with 0, and the handler has never run.
+**How it showed.** A step registered an exit handler and returned `dl.later`. Its machine was lost during the call. The job exited with 0, and the handler had never run.
 
-**Cause.** To save a process, a step makes its own calls, and they count from their entry in the log. It waits for its clean end only if it has left threads, which is a guess about what a process still owes.
+**Cause.** To save a process, a step made its own calls, and they counted from their entry in the log. It waited for its clean end only if it had left threads, which was a guess about what a process still owes.
 
-**The fix that was tried.** One rule for results and calls: neither counts until the step's process has ended cleanly, and the next process makes the calls. It deletes `left threads` and `later._in_hand`, about 15 lines.
-It is not merged. Some 30 tests in `tests/steps` plant their faults from the step's function, so they no longer reached the process that makes the call. They must be ported, and a second reader must check that they are as strict.
+**Fix.** One rule for results and calls: neither counts until the step's process has ended cleanly, and the next process makes the calls. So every night now takes the path that only a loss took before. A step that returns a call costs one more process.
+
+**What the rule brought with it.**
+
+- Rows that a step has materialized itself were held only by its calls, so they would have been deleted as the step returned, and made twice. The process now holds its calls until it ends.
+- A step that is cut off leaves calls that never count. Their rows are no longer spared when a later process clears the stores.
+- Tests planted faults from the step's function, and would have passed without meeting them. `with_its_calls` carries a fault in the stored call to the process that makes it.

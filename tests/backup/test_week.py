@@ -89,7 +89,7 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.drain(week.wait_for_run(DAYS[0], lambda run: run["members"])["members"][0]["node"])
     week.drain(week.cluster.json("jobs")[0]["node"])
     week.finish(DAYS[0], night)
-    assert week.cluster.json("jobs")[0]["attempt"] > 4  # The program and its four steps, and one that moved.
+    assert week.cluster.json("jobs")[0]["restarts"] > 0  # One of its processes has moved.
 
     # The scheduler stops the night and retries it, and then retries it once too often.
     night = week.begin(DAYS[1])

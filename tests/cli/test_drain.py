@@ -96,7 +96,7 @@ def test_a_submitted_program_goes_on_elsewhere_from_a_fresh_checkpoint(make_clus
     c.cli("drain", node)
     c.kill(node)
     [job], gang = c.json("jobs"), gang_of(c)
-    assert job["attempt"] == 2 and job["node"] != node and gang["saved_step"] >= 7
+    assert job["attempt"] == 3 and job["node"] != node and gang["saved_step"] >= 7
     [job] = finish_with_clean_bits(c, run, 2)["jobs"]
     assert "Traceback" not in run.stdout and sum(stage["redone_tasks"] for stage in job["stages"]) == 0
 

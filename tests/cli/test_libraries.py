@@ -5,6 +5,7 @@ import os
 import site
 import subprocess
 import sys
+import textwrap
 import zipfile
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from uv import find_uv_bin
 from drumline.errors import InputError
 from drumline.launch.locking import lock
 from drumline.node import interpreters
+from tests.support.stored_calls import WITH_ITS_CALLS
 
 PROGRAM = """
     import os, sys, time
@@ -126,7 +128,9 @@ def test_a_restart_and_a_retry_keep_their_versions_until_the_list_forbids_them(c
     assert marker.exists(), "it was built only once"
 
 
-HALF_TRAINED = """
+HALF_TRAINED = (
+    textwrap.indent(WITH_ITS_CALLS, "    ")
+    + """
     import os, threading, time
     import drumline as dl
 
@@ -148,7 +152,7 @@ HALF_TRAINED = """
 
     @dl.step(repeatable=True)
     def half():
-        threading.Thread(target=fail_once_saved, daemon=True).start()
+        with_its_calls(lambda: threading.Thread(target=fail_once_saved, daemon=True).start())
         options = {"workers": 1, "name": "half", "checkpoint_every": 4, "deterministic": False}
         return dl.later(dl.train, fit, dl.range(20), **options)
 
@@ -156,6 +160,7 @@ HALF_TRAINED = """
     def report(half):
         print("trained with", sorted(*half.values))
 """
+)
 
 
 def test_a_retry_does_not_go_on_with_a_run_under_another_version_of_its_library(cluster, tmp_path):

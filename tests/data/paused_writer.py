@@ -5,12 +5,15 @@ import os
 import signal
 
 from tests.support.processes import is_running
+from tests.support.stored_calls import WITH_ITS_CALLS
 from tests.support.waiting import wait_for
 
 OPERATIONS = ["entries", "make_folder", "write", "write_first", "move", "delete"]
 IDS = list(range(100, 160))  # Of the successor's last write.
 
-PROGRAM = """
+PROGRAM = (
+    WITH_ITS_CALLS
+    + """
 import json, os, pathlib, sys, time
 import polars as pl
 import drumline as dl
@@ -34,13 +37,15 @@ def write(rows):
 
 @dl.step(repeatable=True)
 def first():
-    setattr(Destination, operation, stop_first(getattr(Destination, operation)))
+    plant = lambda: setattr(Destination, operation, stop_first(getattr(Destination, operation)))
+    plant(), with_its_calls(plant)
     return write(dl.range(100, 4))
 
 @dl.step(repeatable=True)
 def second():
     return write(dl.range(60, 3).select(pl.col("id") + 100))
 """
+)
 
 
 def run(cluster, folder, before, options=None):

@@ -17,6 +17,7 @@ import drumline as dl
 from drumline.runtime.context import current_worker
 from drumline.training.checkpoints.packing import unpack
 from tests.faults.record import Began, Called, Copied, Failed, Recorder, State, Stepped, Trained
+from tests.support.stored_calls import with_its_calls
 from tests.support.waiting import wait_for
 
 BATCH_ROWS = 512
@@ -168,7 +169,11 @@ def about_to_train(train, session, args, rows, fit):
         checkpoint_every=args.checkpoint_every,
         unchecked=[args.record],  # A restart must leave the evidence as it is.
     )
-    Recorder(args.record, "driver").add(Called(job, os.getpid()))
+
+    def note_call(record=args.record):
+        Recorder(record, "driver").add(Called(job, os.getpid()))
+
+    note_call() if train is dl.train else with_its_calls(note_call)
     return call
 
 

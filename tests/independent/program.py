@@ -53,6 +53,31 @@ def train_and_report(name, begin, report):
     dl.step(lambda done: report(done[name]), repeatable=True, name=f"report {name}")
 
 
+def with_its_calls(plant):
+    """In a step: the process that is first to make the step's calls runs `plant` once it has loaded them."""
+    import os
+
+    import drumline as dl
+    from drumline.runtime.code import stored
+    from drumline.steps import making
+
+    def loaded(call, attempt):
+        if int(os.environ["DRUMLINE_ATTEMPT"]) == attempt + 1:
+            make = making.side_by_side
+            making.side_by_side = lambda calls: (dl.connect(), plant(), make(calls))[-1]
+        return call
+
+    def store_one(call, what, store=stored.store):
+        class Carrier:
+            def __reduce__(self):
+                return loaded, (call, int(os.environ["DRUMLINE_ATTEMPT"]))
+
+        stored.store = store
+        return store(Carrier(), what)
+
+    stored.store = store_one
+
+
 def note_second_passes(record, load):
     """This shows that the load has shuffles of two passes, and judges no answer."""
     second_pass = ShufflePlanner._second_pass
@@ -123,7 +148,8 @@ def fit(options, run, gang):
 
 
 def begin(options, run, train):
-    note_second_passes(options.record, lambda: "training")
+    probe = functools.partial(note_second_passes, options.record, lambda: "training")
+    with_its_calls(probe) if "DRUMLINE_JOB" in os.environ else probe()
     note(options.record, "train", run=run, resume=options.resume)
     return train(
         functools.partial(fit, options, run),

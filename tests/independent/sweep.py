@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-from program import connect, note
+from program import connect, note, with_its_calls
 from trainers import note_result, plain, table
 
 import drumline as dl
@@ -55,7 +55,7 @@ def kill_me_in(part, name):
             time.sleep(0.1)
 
     if part == options.die_in:
-        threading.Thread(target=wait_and_die, daemon=True).start()
+        with_its_calls(lambda: threading.Thread(target=wait_and_die, daemon=True).start())
 
 
 def fit_with(rate, name=None):

@@ -5,7 +5,11 @@ import uuid
 
 import polars as pl
 
-TOP = """
+from tests.support.stored_calls import WITH_ITS_CALLS
+
+TOP = (
+    WITH_ITS_CALLS
+    + """
 import os, signal, subprocess, sys, time
 from functools import partial
 import numpy as np, polars as pl
@@ -27,13 +31,18 @@ def die_once(meanwhile=lambda: None):
         os.kill(os.getpid(), signal.SIGKILL)
 
 def die_at(holder, method, is_it=lambda *_: True, after=False, meanwhile=lambda: None):
-    real = getattr(holder, method)
-    def wrapped(self, *arguments, **options):
-        is_it(*arguments) and not after and die_once(meanwhile)
-        result = real(self, *arguments, **options)
-        is_it(*arguments) and after and die_once(meanwhile)
-        return result
-    setattr(holder, method, wrapped)
+    def plant():
+        real = getattr(holder, method)
+        def wrapped(self, *arguments, **options):
+            is_it(*arguments) and not after and die_once(meanwhile)
+            result = real(self, *arguments, **options)
+            is_it(*arguments) and after and die_once(meanwhile)
+            return result
+        setattr(holder, method, wrapped)
+    plant(), with_its_calls(plant)
+
+def die_once_stored(meanwhile=lambda: None):
+    with_its_calls(lambda: die_once(meanwhile))
 
 def die_at_entry(kind, **more):
     from drumline.runtime.replay.job_log import JobLog
@@ -76,6 +85,7 @@ def run_of(fn=add_up, rows=None, name="", call=dl.train, **options):
 
 later_run_of = partial(run_of, call=partial(dl.later, dl.train))
 """
+)
 TOTAL = 9900  # Of `add_up` on its usual rows.
 
 

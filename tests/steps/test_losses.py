@@ -1,7 +1,5 @@
 """Programs and steps whose process or node is lost."""
 
-import pytest
-
 from tests.steps.night import Night
 
 
@@ -136,13 +134,12 @@ def test_a_drain_does_not_wait_for_a_stored_call(cluster, tmp_path):
     night = Night(cluster, tmp_path / "night").write(
         "dl.step(lambda: tally() or dl.later(plus(1).write_parquet, 'table', overwrite=True), name='a')"
     )
-    job = night.start(stop_at="after call a", meanwhile="open('held', 'w'); __import__('time').sleep(600)")
+    job = night.start(stop_at="calls of a", meanwhile="open('held', 'w'); __import__('time').sleep(600)")
     night.wait_until_held()
     cluster.cli("drain", night.job()["node"])
     assert (night.wait(job), night.ids(), night.text()) == (0, [0, 1], "x")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call counts before its step's process ends")
 def test_the_exit_handlers_of_a_step_that_returns_a_call_outlast_a_loss(night):
     night.write("""
         @dl.step
@@ -151,6 +148,17 @@ def test_the_exit_handlers_of_a_step_that_returns_a_call_outlast_a_loss(night):
             return dl.later(plus(1).write_parquet, "table", overwrite=True)
     """)
     assert (night.submit(stop_at="after written"), night.text()) == (0, "x")
+
+
+def test_no_call_is_made_if_its_steps_exit_handlers_are_cut_off(night):
+    night.write("""
+        @dl.step
+        def a():
+            __import__("atexit").register(die_once)
+            return dl.later(plus(1).write_parquet, "table", overwrite=True)
+    """)
+    assert (night.submit(), night.ids()) == (75, [0])
+    assert (night.submit("--redo", "a"), night.ids()) == (0, [0, 1])
 
 
 def test_a_program_trains_although_its_working_directory_is_gone(night):

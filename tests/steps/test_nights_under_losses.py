@@ -21,12 +21,13 @@ def meanwhile(place):
     pass
 
 def lossy(fn, name=None):
-    '''Lost once when its function has run, and once when its call is made but its end is not recorded.'''
+    '''Lost once its function has run, as its process exits, and as the one that made its call does.'''
     @functools.wraps(fn)
     def losing(**results):
         returned = fn(**results)
         lose(f"after {name or fn.__name__}")
-        atexit.register(lose, f"at the end of {name or fn.__name__}")
+        atexit.register(lose, f"as {name or fn.__name__} exits")
+        with_its_calls(lambda: atexit.register(lose, f"at the end of {name or fn.__name__}"))
         return returned
 
     dl.step(losing, repeatable=True, name=name)
@@ -87,7 +88,7 @@ for day in "ab":
     "another job appends after an overwrite": (
         """
 def meanwhile(place):
-    if "end" in place:
+    if "at the end" in place:
         pl.DataFrame({"id": [9]}).write_parquet(table / "others.parquet")
 
 lossy(lambda: replace(dl.range(1)), "begin")
@@ -98,7 +99,7 @@ lossy(lambda: replace(dl.range(1)), "begin")
     "another program compacts a table that was rewritten": (
         """
 def meanwhile(place):
-    if "end" in place:
+    if "at the end" in place:
         rows = pl.read_parquet(table / "*.parquet")
         shutil.rmtree(table), rows.write_parquet(table / "compacted.parquet", mkdir=True)
 
@@ -196,7 +197,7 @@ def hold(rows):
 
 @step
 def compact():
-    (top / "pid").write_text(str(os.getpid()))
+    note_pid_of_its_calls()
     return replace(dl.read_parquet(table).map_batches(hold, schema={{"id": pl.Int64}}))
 """
 

@@ -22,7 +22,7 @@ EXAMPLE = (Path(__file__).parents[2] / "examples/pipeline/pipeline.py").read_tex
 SAMPLES = {
     "disk": ["before commit", "after checkpoint", "after begun announce"],
     "s3": ["after commit"],
-    "paused": ["after call add"],
+    "paused": ["calls of add"],
 }
 CUT_OFF = {"after program", "before declared", "after declared", "before steps", "after steps"}
 IN_DOUBT = {"after begun announce", "before returned announce", "after returned announce"}

@@ -72,7 +72,7 @@ def test_a_program_that_did_not_end_cleanly_never_runs_again_unasked(try_):
     assert log.move("program") == RunProgram()
 
 
-@pytest.mark.parametrize("kinds", [(), ("returned",)])
+@pytest.mark.parametrize("kinds", [(), ("returned",), ("call",)])
 def test_only_a_repeatable_step_runs_again_after_an_unclean_end(kinds):
     log = Log().program().step("load", *kinds)
     assert log.move() == RunStep("load")
@@ -81,16 +81,10 @@ def test_only_a_repeatable_step_runs_again_after_an_unclean_end(kinds):
 
 
 def test_a_stored_call_is_finished_and_its_step_never_runs_again():
-    log = Log().program().finish("load").step("mail", "call")
+    log = Log().program().finish("load").step("mail", "call", is_clean=True)
     assert log.move() == log.move(try_=1) == FinishCalls("mail", log.entries[-1])
     log.process(("returned", {"step": "mail", "stop": None}))
     assert log.move() == RunStep("score")
-
-
-def test_the_call_of_a_step_that_left_threads_counts_only_after_a_clean_end():
-    assert Log().program().step("load", "left threads", "call").move() == RunStep("load")
-    log = Log().program().step("load", "left threads", "call", is_clean=True)
-    assert log.move() == FinishCalls("load", log.entries[-1])
 
 
 def test_a_step_that_ends_its_process_fails_its_try():
@@ -115,7 +109,7 @@ def test_redo_of_a_step_must_name_the_later_ones_that_have_begun():
     log = Log().program().finish("load", "mail").step("score")
     assert refuses(log.move("load"), "add --redo mail")
     assert log.move("load", "mail") == Reopen(("load", "mail", "score"))
-    assert refuses(log.step("score", "call").move("load", "mail"), "add --redo score")
+    assert refuses(log.step("score", "call", is_clean=True).move("load", "mail"), "add --redo score")
 
 
 @pytest.mark.parametrize("log", [Log(), Log().program(is_clean=False), Log().program().step("load")])
@@ -140,7 +134,7 @@ def test_edited_files_need_redo_of_the_program():
 
 
 def test_redo_of_the_program_keeps_a_stored_call_but_not_a_repeatable_steps_beginning():
-    assert Log().program().step("load", "call").move("program") == RunProgram(("load",))
+    assert Log().program().step("load", "call", is_clean=True).move("program") == RunProgram(("load",))
     assert Log().program().step("load").move("program") == RunProgram(())
 
 

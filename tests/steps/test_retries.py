@@ -91,7 +91,7 @@ def test_redo_first_says_that_a_write_was_made(night):
 
 def test_redo_makes_a_stored_write_anew_that_was_never_made(night):
     other = "import polars as pl; pl.DataFrame({'id': [9]}).write_parquet('table/other.parquet')"
-    assert night.write(APPEND).submit(stop_at="after call a", meanwhile=other) == 1
+    assert night.write(APPEND).submit(stop_at="calls of a", meanwhile=other) == 1
     assert night.ids() == [0, 9]
     assert night.submit("--redo", "a") == 0
     assert night.ids() == [0, 1, 9]

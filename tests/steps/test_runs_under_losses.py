@@ -123,7 +123,7 @@ def fit(gang):
 
 @step
 def run():
-    (top / "pid").write_text(str(os.getpid()))
+    note_pid_of_its_calls()
     return dl.later(dl.train, fit, dl.range(90_000, blocks=1).map_batches(features), workers=1, shuffle=False)
 """
     path = cluster.write(hook, "hook/sitecustomize.py").parent

@@ -39,7 +39,7 @@ def test_steps_pickle_the_scripts_code_as_the_script_would(night, run):
     assert (run(), night.text()) == (0, "[4]89")
 
 
-@pytest.mark.parametrize("stop_at", ["", "after call fit"])
+@pytest.mark.parametrize("stop_at", ["", "calls of fit"])
 def test_a_kept_result_has_the_classes_of_the_redone_program(night, stop_at):
     text = """
         import dataclasses, enum
@@ -85,7 +85,7 @@ def test_a_step_has_the_programs_time_zone_and_umask(night, run):
     assert (night.folder / "tally").stat().st_mode & 0o777 == 0o640
 
 
-@pytest.mark.parametrize("stop_at", ["", "after call write"])
+@pytest.mark.parametrize("stop_at", ["", "calls of write"])
 @pytest.mark.parametrize("setting", ["Config.rate", "config['rate']"])
 def test_each_write_has_the_scripts_values_of_its_own_round(night, setting, stop_at):
     night.write(f"""

@@ -47,7 +47,7 @@ def test_a_sweep_gives_the_same_under_python(night):
     assert night.text() == SWEPT and len(night.text("rows")) == 100
 
 
-@pytest.mark.parametrize("fault", ["pass", "die_at_entry('call', after=True)"])
+@pytest.mark.parametrize("fault", ["pass", "die_once_stored()"])
 def test_each_call_has_the_modules_variables_of_its_own_round(night, fault):
     source = f"""
         import settings
@@ -107,8 +107,7 @@ def test_calls_that_all_wait_for_others_still_time_out(night):
     night.write("""
         @dl.step
         def sweep():
-            global group
-            group = dl.reserve(5)
+            with_its_calls(lambda: setattr(sys, "group", dl.reserve(5)))
             return {each: dl.later(dl.train, lambda gang: 0, workers=2, queue_timeout=1) for each in "ab"}
     """)
     assert night.submit() == 1 and "queue_timeout passed" in night.output
@@ -178,6 +177,13 @@ def test_materialized_rows_pass_from_step_to_step(night, fault):
     night.write(ROWS.format(**{"fault": "", "late_fault": "", "between": "os.remove('in.csv')"} | fault))
     assert night.submit() == 0 and night.has_died() == bool(fault)
     assert night.totals() == [100 * TOTAL] and len(night.text("rows")) == 100
+
+
+def test_rows_that_a_step_has_materialized_itself_are_not_made_again_for_its_call(night):
+    night.write(
+        "dl.step(lambda: later_run_of(rows=dl.range(100).map_batches(counted).materialize()), name='a')"
+    )
+    assert night.submit() == 0 and night.totals() == [TOTAL] and len(night.text("rows")) == 100
 
 
 def test_a_retry_makes_the_rows_of_a_finished_step_again(night):

@@ -61,8 +61,10 @@ def test_a_run_that_holds_a_ref_warns_and_keeps_its_checkpoint(night):
     assert night.totals() == [3 * TOTAL]
 
 
-@pytest.mark.parametrize("point", ["'call', after=True", "'trained'", "'returned'"])
-def test_a_run_that_starts_from_its_own_name_is_made_once(night, point):
+@pytest.mark.parametrize(
+    "fault", ["die_once_stored()", "die_at_entry('trained')", "die_at_entry('returned')"]
+)
+def test_a_run_that_starts_from_its_own_name_is_made_once(night, fault):
     night.write(f"""
         @dl.step
         def one():
@@ -70,7 +72,7 @@ def test_a_run_that_starts_from_its_own_name_is_made_once(night, point):
 
         @dl.step
         def two():
-            die_at_entry({point})
+            {fault}
             return later_run_of(init_from=NAME)
 
         @dl.step

@@ -16,7 +16,7 @@ def add():
 """
 OTHER_JOBS_ROW = "lambda: pl.DataFrame(dict(id=[9])).write_parquet('table/other.parquet')"
 POINTS = {
-    "once it is stored": "die_at_entry('call', after=True)",
+    "once it is stored": "die_once_stored()",
     "once its files are staged": "die_at_entry('committing')",
     "before its verdict": "die_at_entry('committing', after=True)",
     "after its verdict": "die_at_verdict()",
@@ -44,7 +44,7 @@ def test_a_write_is_made_once_wherever_its_process_is_lost(anywhere, point):
 
 
 def test_a_write_does_not_undo_what_another_job_wrote_meanwhile(night):
-    night.write(APPEND.format(fault=f"die_at_entry('call', after=True, meanwhile={OTHER_JOBS_ROW})"))
+    night.write(APPEND.format(fault=f"die_once_stored({OTHER_JOBS_ROW})"))
     assert night.submit() == 1 and "has changed since the write to it was stored" in night.output
     assert night.ids() == [0, 9]
     assert night.submit("--redo", "add") == 0 and night.ids() == [0, 1, 9]

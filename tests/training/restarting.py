@@ -2,7 +2,11 @@
 
 import json
 
-PRELUDE = """
+from tests.support.stored_calls import WITH_ITS_CALLS
+
+PRELUDE = (
+    WITH_ITS_CALLS
+    + """
 import datetime as dt, json, os, pathlib, shutil, signal, sys, threading, time
 import numpy as np, polars as pl
 import drumline as dl
@@ -22,6 +26,12 @@ def lose_machine():
 def lose_program():
     if is_first("lost program"):
         os.kill(os.getpid(), signal.SIGKILL)
+
+def beside_its_calls(fn):
+    with_its_calls(lambda: threading.Thread(target=fn, daemon=True).start())
+
+def note_pid_of_its_calls():
+    with_its_calls(lambda: (top / "pid").write_text(str(os.getpid())))
 
 def wait_for_loss(gang, at=5):
     while gang.step == at and not (top / "lost program").exists():
@@ -47,7 +57,7 @@ def train_and_lose_program(rows, fit=None, before_loss=lambda: None, **options):
                 time.sleep(0.02)
         before_loss(), lose_program()
 
-    threading.Thread(target=once_saved, daemon=True).start()
+    beside_its_calls(once_saved)
     options |= {"workers": 1, "name": top.parent.name + top.name, "checkpoint_every": 4}
     return dl.later(dl.train, fit or summing(), rows, **options)
 
@@ -56,6 +66,7 @@ def answer(*values):
 
 dl.connect()
 """
+)
 
 
 def submit(cluster, program, *options, top=None, check=True):

@@ -25,7 +25,7 @@ def lose():
 
 @step
 def run():
-    threading.Thread(target=lose, daemon=True).start()
+    beside_its_calls(lose)
     options = dict(workers=1, name="run", checkpoint_every=4, unchecked=[top / "lost", top / "db"])
     return dl.later(dl.train, fit, dl.range(120), **options)
 

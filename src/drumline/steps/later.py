@@ -1,6 +1,6 @@
 """`later`: the calls that a step returns are stored, and then made side by side, each exactly once.
 
-They count as stored from the step's entry `call`. Its function never runs after that.
+Like a result, they count once the step's process has ended cleanly. So the next process makes them.
 """
 
 from collections import Counter
@@ -48,7 +48,7 @@ class Calls(NamedTuple):
 
 
 _unreturned: list[Later] | None = None  # Until a step begins.
-_in_hand: dict[int, tuple[list[Ready], Calls]] = {}  # By the entry that this process has stored.
+_stored: list[Calls] = []  # Their materialized rows would be deleted with them.
 
 
 def begin_step() -> None:
@@ -106,21 +106,16 @@ def returned_calls(returned: Any, step: str) -> Calls | None:
     return Calls(laters, list(returned) if is_dict else None)
 
 
-def store(calls: Calls, step: str, pins: bool | None) -> Entry:
+def store(calls: Calls, step: str) -> None:
     keys = stored.store_value(calls.keys, f"the keys that step {step!r} returns")
-    ready = _begin(calls.laters)
-    places = [(each.deed.index, each.shared) for each in ready]
-    entry = job_log().add("call", keys, step=step, calls=places, pins=pins)
-    _in_hand[entry.index] = ready, calls
-    return entry
+    places = [(deed.index, shared) for _, deed, shared in _begin(calls.laters)]
+    job_log().add("call", keys, step=step, calls=places)
+    _stored.append(calls)
 
 
 def make(entry: Entry) -> Any:
-    """Makes the stored calls that have not ended, in any process. Returns the step's result."""
-    if entry.index in _in_hand:
-        ready = _in_hand[entry.index][0]
-    else:
-        ready = [making.load(deed, shared) for deed, shared in _calls_of(entry)]
+    """Makes the stored calls that have not ended. Returns the step's result."""
+    ready = [making.load(deed, shared) for deed, shared in _calls_of(entry)]
     return _result(stored.load_value(job_log().body(entry)), making.side_by_side(ready))
 
 
@@ -128,7 +123,8 @@ def make_now(returned: Any, step: str) -> Any:
     """The result of a step that is not submitted, of which nothing is stored."""
     if not (calls := returned_calls(returned, step)):
         return returned
-    return _result(calls.keys, making.side_by_side(_begin(calls.laters)))
+    ready = [Ready(each.copy(), deed, each.context, shared) for each, deed, shared in _begin(calls.laters)]
+    return _result(calls.keys, making.side_by_side(ready))
 
 
 def free(entry: Entry) -> None:
@@ -153,18 +149,18 @@ def _clash_among(calls: list[Call]) -> str | None:
     return overlap_among(calls)
 
 
-def _begin(laters: list[Later]) -> list[Ready]:
+def _begin(laters: list[Later]) -> list[tuple[Later, Deed, dict[str, int]]]:
     """The step's own calls in their order, and then one for each dataset that several of them share."""
     makers, shares = _shared_rows(laters)
-    laters, ready = laters + makers, []
+    laters, begun = laters + makers, []
     for each, shared in zip(laters, shares + [{}] * len(makers), strict=True):
         fields = each.call.fields()
         kept = [prefix for rows in each.call.inputs.values() for prefix in rows.prefixes]
         kept += [prefix for at in shared.values() for prefix in laters[at].call.fields()["kept"]]
         fields |= {"kept": kept + fields.get("kept", []), "is_later": True}
         body = each.context.run(stored.store, each.pickled, fields["what"]) if is_submitted() else b""
-        ready.append(Ready(each.copy(), Deed.begin(body, **fields), each.context, shared))
-    return ready
+        begun.append((each, Deed.begin(body, **fields), shared))
+    return begun
 
 
 def _shared_rows(laters: list[Later]) -> tuple[list[Later], list[dict[str, int]]]:

@@ -64,7 +64,6 @@ Move = RunProgram | Reopen | RunStep | FinishCalls | CutOff | NeverReturned | Re
 @dataclass
 class BegunStep:
     begun: Entry
-    has_left_threads: bool = False
     call: Entry | None = None
     result: Entry | None = None
 
@@ -92,10 +91,8 @@ class Progress:
             self._redone_in.add(fields["try_"])
         elif entry.kind == "begun":
             self.steps[fields["step"]] = BegunStep(entry)
-        elif step and entry.kind == "left threads":
-            step.has_left_threads = not is_clean
-        elif step and entry.kind == "call" and not step.has_left_threads:
-            step.call = step.call or entry
+        elif step and entry.kind == "call" and is_clean:
+            step.call = entry
         elif step and entry.kind == "returned" and is_clean:
             step.result = entry
 

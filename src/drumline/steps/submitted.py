@@ -4,7 +4,6 @@ import hashlib
 import os
 import pickle
 import sys
-import threading
 from collections.abc import Collection
 from functools import partial
 from pathlib import Path
@@ -158,15 +157,10 @@ class _Process:
         returned = call_step(name, step, results)
         if not is_submitted():  # A fork has returned too.
             return
-        if not (calls := later.returned_calls(returned, name)):
-            return self._note_result(name, returned)
-        if has_threads := any(each.is_alive() and not each.daemon for each in threading.enumerate()[1:]):
-            self._log.add("left threads", step=name)  # The next process makes its calls.
-        call = later.store(
-            calls, name, pins=None if has_threads else False
-        )  # A drain need not wait for calls.
-        if not has_threads:
-            self._note_result(name, later.make(call))
+        if calls := later.returned_calls(returned, name):
+            later.store(calls, name)
+        else:
+            self._note_result(name, returned)
 
     def _note_result(self, name: str, result: Any) -> None:
         body = store_result(result, name)

@@ -54,14 +54,12 @@ def test_the_successor_of_a_driver_finds_the_second_copies_too(make_cluster):
 import threading
 from drumline.data.scheduler.executors import engine_of
 
-session = dl.connect()
-
-async def are_copied():
+async def are_copied(session):
     stages = engine_of(session)._stages.values()
     return any(len(stage.seconds) == len(stage.needs) for stage in stages if "scanned" in stage.name)
 
-def die_once_copied():
-    while not session.run(are_copied()):
+def die_once_copied(session):
+    while not session.run(are_copied(session)):
         time.sleep(0.02)
     (HERE / "died").touch(), os.kill(os.getpid(), signal.SIGKILL)
 
@@ -70,8 +68,11 @@ def held(frame):
     wait_for_fault()
     return frame
 
-session.health.is_churning = lambda now: True
-threading.Thread(target=die_once_copied, daemon=True).start()
+@with_its_calls
+def plant():
+    (session := dl.connect()).health.is_churning = lambda now: True
+    threading.Thread(target=die_once_copied, args=[session], daemon=True).start()
+
 schema = {"id": pl.Int64, "k": pl.Int64, "f": pl.Float64}
 rows = dl.range(600_000, 48).map_batches(scanned, schema=schema).repartition(12, by="k")
 rows = rows.map_batches(held, schema=schema)
@@ -79,7 +80,7 @@ rows = rows.map_batches(held, schema=schema)
     cluster = make_cluster(nodes=4, slots=2, zones=4)
     running = submit_as_steps(cluster, TRAINED, body, "assert found['id'].sum() == sum(range(600_000))")
     wait_for((cluster.work / "died").exists, "the first driver's end")
-    wait_for((cluster.work / "held in 2").exists, "its successor's reducers")
+    wait_for((cluster.work / "held in 3").exists, "its successor's reducers")
     status, before = cluster.status(), scans(cluster)
     others = [node for node in status["nodes"] if node["id"] != status["jobs"][0]["node"]]
     cluster.kill(max(others, key=lambda node: node["store_bytes"])["id"])

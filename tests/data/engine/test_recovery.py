@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.stored_calls import WITH_ITS_CALLS
 from tests.support.waiting import wait_for
 
 PRELUDE = """
@@ -42,7 +43,9 @@ def signature(frame):
 """
 # A successor adopts a function's blocks only for a stored run, which is known to be the same call.
 TRAINED, COLLECTED = "trained", "collected"
-AS_STEPS = """
+AS_STEPS = (
+    WITH_ITS_CALLS
+    + """
 def gathered(gang):
     return [pl.DataFrame(dict(batch)) for epoch in gang.epochs(1) for batch in epoch.batches(1000)]
 
@@ -58,6 +61,7 @@ def check(made):
     found = pl.concat(made.values[0]) if {is_trained} else made
 {check}
 """
+)
 IN_DRIVERS = "import sys\nif 'drumline.start' in sys.orig_argv:\n"
 
 

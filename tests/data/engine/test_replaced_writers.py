@@ -7,9 +7,12 @@ import signal
 import polars as pl
 import pytest
 
+from tests.support.stored_calls import WITH_ITS_CALLS
 from tests.support.waiting import wait_for
 
-HEAD = """
+HEAD = (
+    WITH_ITS_CALLS
+    + """
 import os, pathlib, signal, sys, time
 import polars as pl
 import drumline as dl
@@ -32,6 +35,7 @@ def wait(name):
 
 dl.connect()
 """
+)
 
 # The task's node alone is paused, and the task goes on once its successor has written.
 REPLACED_TASK = """
@@ -96,7 +100,7 @@ def dies_after_one_part(destination, source, target, move=Destination.move):
 
 @dl.step(repeatable=True)
 def double():
-    Destination.move = dies_after_one_part
+    with_its_calls(lambda: setattr(Destination, "move", dies_after_one_part))
     rows = dl.read_parquet(HERE / "t/*/*.parquet").with_columns(pl.col("fare") * 2)
     return dl.later(rows.write_parquet, HERE / "t", partition_by="day", overwrite=True)
 """
@@ -146,7 +150,7 @@ def add_summary(frame):
 
 @dl.step(repeatable=True)
 def write():
-    Destination.write_first = lambda *_: die_once()
+    with_its_calls(lambda: setattr(Destination, "write_first", lambda *_: die_once()))
     rows = dl.range(5).map_batches(add_summary, schema={"id": pl.Int64})
     return dl.later(rows.write_parquet, HERE / "plain")
 """

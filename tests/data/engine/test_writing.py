@@ -13,6 +13,7 @@ from drumline.data.write import publish
 from drumline.data.write.destination import Destination
 from drumline.data.write.output_folder import Folder
 from tests.data import paused_writer
+from tests.support.stored_calls import WITH_ITS_CALLS
 from tests.support.waiting import wait_for
 
 SLOW_WRITE = """
@@ -32,7 +33,9 @@ dl.connect()
 dl.range(6000, 9).repartition(24, by="id").map_batches(held_back).write_parquet(HERE / "out")
 """
 
-KILLED_WHILE_PUBLISHING = """
+KILLED_WHILE_PUBLISHING = (
+    WITH_ITS_CALLS
+    + """
 import os, pathlib, signal, sys
 import polars as pl
 import drumline as dl
@@ -47,7 +50,8 @@ def dies_once_new_files_are_in(destination, path, sync=Destination.sync):
     sync(destination, path)
 
 def write():
-    Destination.sync = dies_once_new_files_are_in
+    plant = lambda: setattr(Destination, "sync", dies_once_new_files_are_in)
+    plant(), with_its_calls(plant)
     rows, folder = dl.range(100, 4), HERE / "out"
     if "--machine" in sys.argv:
         return dl.later(rows.write_parquet, folder, overwrite=True)
@@ -55,6 +59,7 @@ def write():
 
 dl.step(write, repeatable=True) if "--machine" in sys.argv else write()
 """
+)
 
 
 def ids_in(folder):

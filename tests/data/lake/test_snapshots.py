@@ -56,7 +56,6 @@ import psutil
 
 def fault():
     overwrite(2)
-    # PyIceberg leaves threads, so the call may be made in another process than its step's.
     for each in psutil.process_iter(["cmdline"]):
         if {"drumline.start", str(HERE)} <= set(each.info["cmdline"] or ()):
             each.kill()

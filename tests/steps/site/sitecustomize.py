@@ -1,7 +1,8 @@
 """Stops a submitted job's process at a chosen point. `tests.steps.night` puts this on its path.
 
-A point lies before and after each entry of the job's log. With $ALL_POINTS one also lies around each phase of
-a commit, each move of a file and the checkpoint of step 10. They are counted in a file, across processes.
+A point lies before and after each entry of the job's log, and where a process begins to make a step's calls.
+With $ALL_POINTS one also lies around each phase of a commit, each move of a file and the checkpoint of step
+10. They are counted in a file, across processes.
 """
 
 import os
@@ -47,7 +48,13 @@ def label_of_move(old, new, **_):
 
 if "drumline.start" in sys.orig_argv:
     from drumline.runtime.replay.job_log import JobLog
+    from drumline.steps import later
 
+    def make(entry, real=later.make):
+        come_to(f"calls of {entry.fields['step']}")
+        return real(entry)
+
+    later.make = make
     add_points(JobLog, "add", lambda _, kind, body=b"", **fields: f"{kind} {fields.get('step', '')}".strip())
     if os.environ["ALL_POINTS"]:
         from drumline.data.write import publish

@@ -41,6 +41,13 @@ class Deed:
         return next((entry for kind in ENDINGS for entry in self.find(kind)), None)
 
     @property
+    def is_void(self) -> bool:
+        """Its step returned it, but was cut off before its process had ended."""
+        assert self.entry
+        counting = *job_log().clean_ends, job_log().caller.attempt
+        return bool(self.fields.get("is_later")) and self.entry.attempt not in counting
+
+    @property
     def run(self) -> LoggedCall | None:
         """The run that an earlier attempt has opened for it."""
         return (
@@ -62,7 +69,7 @@ def deeds_since(index: int) -> list[Deed]:
 
 def kept_prefixes() -> set[str]:
     """Of the groups in the stores that a later attempt of the job may still adopt."""
-    keeping = (deed for deed in deeds_since(-1) if deed.fields.get("kept"))
+    keeping = (deed for deed in deeds_since(-1) if deed.fields.get("kept") and not deed.is_void)
     needed = (deed for deed in keeping if deed.fields.get("is_result") or not deed.ending)
     return {prefix for deed in needed for prefix in deed.fields["kept"]}
 
