@@ -7,10 +7,25 @@ import socket
 import time
 from collections import Counter
 from pathlib import Path
+from typing import TextIO
 
 import psutil
 
 PORT = 7460
+
+
+class Workers:
+    """The CPU time of a node's descendants, with those that have ended."""
+
+    def __init__(self, node: psutil.Process | None) -> None:
+        self._node, self._used = node, {}
+
+    def seconds(self) -> float:
+        with contextlib.suppress(psutil.Error):
+            for process in self._node.children(recursive=True) if self._node else []:
+                with contextlib.suppress(psutil.Error):
+                    self._used[process] = sum(process.cpu_times()[:2])
+        return sum(self._used.values())
 
 
 def counters(node: psutil.Process | None) -> dict[str, float]:
@@ -27,6 +42,7 @@ def counters(node: psutil.Process | None) -> dict[str, float]:
         "read": disk.read_bytes,
         "written": disk.write_bytes,
         "received": max((link.bytes_recv for link in links), default=0),
+        "sent": max((link.bytes_sent for link in links), default=0),
         "dials": int(tcp["ActiveOpens"]),
         "resent": int(tcp["RetransSegs"]),
     }
@@ -44,10 +60,12 @@ class Loads:
         self._newest: dict[str, Counter] = {}
         self._told: dict[str, Counter] = {}
 
-    def listen(self) -> None:
+    def listen(self, log: TextIO | None = None) -> None:
         while True:
-            message, (machine, _) = self._socket.recvfrom(2**12)
-            self._newest[machine] = Counter(json.loads(message))
+            machine, found = json.loads(self._socket.recv(2**12))
+            self._newest[machine] = Counter(found)
+            if log:
+                print(json.dumps([machine, time.time(), found]), file=log)
 
     def line(self) -> str:
         """Each rate is the mean machine's, and then the busiest's."""
@@ -76,9 +94,11 @@ def main() -> None:
     parser.add_argument("--node", type=int, metavar="PID", help="this machine's node process")
     args = parser.parse_args()
     node = psutil.Process(args.node) if args.node else None
+    workers = Workers(node)
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         while True:
-            message = json.dumps(counters(node) | {"at": time.monotonic()})
+            found = counters(node) | {"workers": workers.seconds(), "at": time.monotonic()}
+            message = json.dumps([socket.gethostname(), found])
             sender.sendto(message.encode(), (args.host, PORT))
             time.sleep(1)
 

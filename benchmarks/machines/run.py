@@ -20,13 +20,16 @@ from benchmarks.marks import marks_in
 
 
 class Watch:
-    def __init__(self, loads: Loads) -> None:
-        self._loads, self._started = loads, time.time()
+    def __init__(self, loads: Loads, trace: Path | None) -> None:
+        self._loads, self._trace, self._started = loads, trace, time.time()
         self._dead = {node["id"] for node in status()["nodes"] if node["state"] == "dead"}
         self.figures = {"peak_gb": 0.0, "died": []}
 
     def look(self) -> None:
         now = status()
+        if self._trace:
+            with (self._trace / "status.jsonl").open("a") as file:
+                print(json.dumps([time.time(), now]), file=file)
         job = max(now["jobs"], key=lambda job: int(job["id"][1:]))
         stored, spilled = (
             sum(node[key] for node in now["nodes"]) for key in ("store_bytes", "spilled_bytes")
@@ -62,17 +65,26 @@ def main() -> None:
     parser.add_argument("--listen", default="127.0.0.1", help="this machine's address, for load.py")
     parser.add_argument("--every", type=float, default=5, metavar="SECONDS")
     parser.add_argument("--log", type=Path, default=Path("job.log"), help="for the job's own output")
+    parser.add_argument("--epochs", type=int, help="0 leaves only the unchecked steps")
+    parser.add_argument("--trace", type=Path, help="a folder for account.py. The program must run here")
     args, others = parser.parse_known_args()
     size = SIZES[args.size]._replace(copies=args.copies or SIZES[args.size].copies)
     if args.workers:
         size = size._replace(workers=args.workers, batch=size.batch * size.workers // args.workers)
-    answer = (args.data / f"reference-{size.copies}.json").read_text()
+    if args.epochs is not None:
+        size = size._replace(epochs=args.epochs)
+    answer = (args.data / f"reference-{size.copies}.json").read_text() if size.epochs else "{}"
     command = [sys.executable, "-m", "drumline", "submit", f"--env=PYTHONPATH={NIGHTLY}"]
     command += [PROGRAMS / "nightly_job.py", "--", args.data.resolve(), f"--answer={answer}"]
     command += [*(f"--{name}={value}" for name, value in size._asdict().items()), *others]
 
-    watch = Watch(loads := Loads(args.listen))
-    threading.Thread(target=loads.listen, daemon=True).start()
+    samples = None
+    if args.trace:
+        args.trace.mkdir(parents=True)
+        command.append(f"--trace={args.trace.resolve()}")
+        samples = (args.trace / "loads.jsonl").open("w", buffering=1)
+    watch = Watch(loads := Loads(args.listen), args.trace)
+    threading.Thread(target=loads.listen, args=[samples], daemon=True).start()
     with args.log.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as job:
         while job.returncode is None:
             try:

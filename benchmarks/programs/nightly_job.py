@@ -8,6 +8,7 @@ import argparse
 import hashlib
 import json
 import os
+import socket
 import sys
 import time
 from collections.abc import Callable
@@ -21,6 +22,7 @@ sys.path[:0] = [str(Path(__file__).resolve().parents[2] / "examples" / "nightly"
 import features as f
 import numpy as np
 import polars as pl
+import task_trace
 from link_copies import TRIPS_APART
 from model import Model
 from nightly import feature_rows
@@ -68,7 +70,14 @@ def backward(model: Model, rows: dict) -> np.ndarray:
     return sum(model.backward(x[at : at + CACHED_ROWS], y[at : at + CACHED_ROWS]) for at in starts)
 
 
-def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, then: int = 0) -> dict:
+def fit(
+    gang: dl.Gang,
+    epochs: int,
+    batch_size: int,
+    has_pieces: bool = False,
+    then: int = 0,
+    is_traced: bool = False,
+) -> dict:
     night_batch = NIGHT_ROWS // gang.size if then else 0
     model, audit = Model(), Audit(max(batch_size, night_batch))
     sums_of = partial(backward, model)
@@ -103,7 +112,16 @@ def fit(gang: dl.Gang, epochs: int, batch_size: int, has_pieces: bool = False, t
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
     figures = step_figures(main_thread().step_times, epoch_starts)
     figures |= {"first_step_at": first_step_at or time.time()}
-    return {"weights": weights, "epochs": audit.epochs, "times": figures}
+    trace = (socket.gethostname(), np.reshape(main_thread().step_times, (-1, 4))) if is_traced else None
+    return {"weights": weights, "epochs": audit.epochs, "times": figures, "trace": trace}
+
+
+def save_steps(ranks: list[dict], path: Path) -> None:
+    """The last generation's waits for rows, arithmetic and sums, in ms. Every rank's end together."""
+    machines, times = zip(*(rank["trace"] for rank in ranks), strict=True)
+    parts = [np.diff(each[:, :3], prepend=np.roll(each[:, 2:3], 1))[1:] * 1e3 for each in times]
+    arrays = {str(rank): each.astype(np.float16) for rank, each in enumerate(parts)}
+    np.savez_compressed(path, machines=machines, ends=max(times, key=len)[:, 3], **arrays)
 
 
 def first_steps(gang: dl.Gang, epochs: int, steps: int, batch_size: int) -> float:
@@ -168,6 +186,7 @@ def rows_for(args: argparse.Namespace) -> dl.Dataset:
 
 def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.train) -> dl.Result:
     function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then)
+    function = partial(function, is_traced=bool(args.trace))
     options = {"replicas": args.replicas, "shuffle": args.shuffle}
     return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
 
@@ -220,6 +239,7 @@ def main() -> None:
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
     parser.add_argument("--logs", help="read the logs or their copies from this folder, as on s3://")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
+    parser.add_argument("--trace", type=Path, help="a folder for the times of all tasks and steps")
     parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
     parser.add_argument(
         "--then", type=int, default=0, help="unchecked steps of 524,288 rows, after the epochs"
@@ -228,8 +248,11 @@ def main() -> None:
     args = parser.parse_args()
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected, figures, found = json.loads(args.answer or answer.read_text()), {}, []
-    if "DRUMLINE_JOB" in os.environ and args.epochs and not (args.materialize or args.steps or args.timeline):
+    trains, is_watched = args.epochs or args.then, args.timeline or args.trace
+    if "DRUMLINE_JOB" in os.environ and trains and not (args.materialize or args.steps or is_watched):
         return declare_steps(args, expected)
+    if args.trace:
+        task_trace.record(args.trace / "tasks.jsonl")
 
     session = dl.connect()
     connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
@@ -242,12 +265,14 @@ def main() -> None:
         if timeline:
             timeline.report(marks)
         return print(json.dumps({"first_step_s": first - STARTED}))
-    if args.materialize or not args.epochs:
+    if args.materialize or not trains:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
-    if args.epochs:
+    if trains:
         figures |= figures_of(result := train_on(rows, args), args.epochs)
         found = problems(result.values, expected, args.epochs, figures["loss"])
+        if args.trace:
+            save_steps(result.values, args.trace / "steps.npz")
     else:
         figures |= {"started_at": STARTED, "ended_at": time.time()}
         if (count := rows.count()) != expected["rows"]:
