@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The step of 0.6.0 on 48 machines](night-0.6.0.md)
 - [0.6.0 on one host, beside earlier versions](one-host-0.6.0.md)
 - [The night at its real size](forty-terabytes.md)
+- [Where the night's time goes, at 40 TB](where-the-time-goes.md)
 - [What the first step of `night` waited for](first-step.md)
 - [The night under churn](storm.md)
 - [Real machines: what the network changed](real-machines.md)
