@@ -27,6 +27,7 @@ from tests.faults.sickness import SICKNESSES, SickHosts
 from tests.support.machines import EACH_NODE_A_MACHINE
 
 NODES, SPARES, ZONES, SLOTS = 24, 18, 3, 2
+STABLE = f"n{NODES + SPARES}"  # It has one slot, and no fault strikes it.
 POLL_S, RECOVERY_S, LONGEST_RUN = 2.0, 20.0, 5  # The last is in clean runs.
 # The stores are scaled down with the rows. A node with a real one keeps its libraries loaded between workers.
 STAYS_WARM = """
@@ -56,22 +57,24 @@ while True:
 class Fleet(SickHosts):
     """A lost machine falls silent. Its address comes back only after all the other spares, with no disk."""
 
-    def __init__(self, root: str, memory: str, options: tuple[str, ...]) -> None:
-        super().__init__(root, nodes=NODES + SPARES, slots=SLOTS, memory=memory, controllers=ZONES)
+    def __init__(self, root: str, memory: str, options: tuple[str, ...], has_stable: bool) -> None:
+        super().__init__(root, nodes=NODES + SPARES + 1, slots=SLOTS, memory=memory, controllers=ZONES)
+        self.machines.remove(STABLE)
         self._network.fix_neighbours()
         hook = self.write(EACH_NODE_A_MACHINE + STAYS_WARM, "hook/sitecustomize.py").parent
         self.env["PYTHONPATH"] = f"{hook}:{self.env.get('PYTHONPATH', '')}".rstrip(":")
         self._options, self._spares = (*self._size, *options), deque(self.machines[-SPARES:])
-        del self.machines[-SPARES:]
+        self.machines[-SPARES:] = [STABLE] * has_stable
         self.zones = {id: int(id[1:]) % ZONES for id in self.machines}
 
     @property
     def nodes(self) -> list[str]:
-        return [id for id in self.machines if id.startswith("n")]
+        return [id for id in self.machines if id.startswith("n") and id != STABLE]
 
     def restart(self, *ids: str) -> None:
         for id in ids:
             self._size = (*self._options, f"--zone=z{self.zones[id]}")
+            self._size += ("--stable", "--slots=1") * (id == STABLE)
             super().restart(id)
 
     def lose(self, *ids: str) -> None:
@@ -101,15 +104,16 @@ class Fleet(SickHosts):
 class Night:
     """One submitted job, and what its status has shown."""
 
-    def __init__(self, fleet: Fleet, data: Path, seconds: float, seed: int) -> None:
+    def __init__(self, fleet: Fleet, data: Path, seconds: float, seed: int, replicas: int) -> None:
         self.fleet, self.seconds, self.random = fleet, seconds, random.Random(seed)
         self.faults, self.struck_at, self.went_back = 0, None, False
+        self.stops_at: list[float] = []  # Of the faults that were aimed at the gang.
         self.saved_step, self.saved_at, self.timeline = -1, [], []
         for source in *NIGHTLY.glob("*.py"), *PROGRAMS.glob("*.py"):
             shutil.copy(source, fleet.work)
         sizes = f"--scan-s={seconds / 3 * NODES * SLOTS * 0.8}", f"--train-s={seconds * 2 / 3 * 0.9}"
         self.began = time.time()
-        self.job = fleet.start_cli("submit", "storm_job.py", "--", data, *sizes)
+        self.job = fleet.start_cli("submit", "storm_job.py", "--", data, *sizes, f"--replicas={replicas}")
 
     def wait(self, until: Callable[[], bool]) -> bool:
         """Returns whether the job is still running."""
@@ -149,6 +153,10 @@ class Night:
         since = max(at[0], (self.struck_at or 0) + RECOVERY_S)
         if since < at[-1]:
             found["later_steps_per_s"] = (steps[-1] - np.interp(since, at, steps)) / (at[-1] - since)
+        for stop_at in self.stops_at:
+            reached = steps[np.searchsorted(at, stop_at + 1) - 1]  # A mark may have been on its way.
+            if (past := np.searchsorted(steps, reached, side="right")) < len(at):
+                found.setdefault("caught_up_s", []).append(round(at[past] - stop_at, 1))
         found |= {"first_step_s": at[0] - self.began, "unsaved_s": max(np.diff(self.saved_at), default=0)}
         return found | json.loads(next(line for line in self.job.stdout.splitlines() if line.startswith("{")))
 
@@ -190,6 +198,21 @@ def churn(night: Night, every_s: float, spares_gang: bool = False, how: str = "l
 
 
 @contextlib.contextmanager
+def stop_gang(night: Night, by_program: bool = False) -> Iterator[None]:
+    """Loses a member's machine or the program's, each time that the gang has long been back at its pace."""
+    fleet, is_running = night.fleet, night.wait(lambda: night.saved_step > 0)
+    while is_running and night.faults < 4 and night.sleep_until(time.time() + 6):
+        program, saved_step = night.status["jobs"][0]["node"], night.saved_step
+        node = program if by_program else night.random.choice(sorted({*night.members()} - {program}))
+        night.stops_at.append(time.time())
+        fleet.lose(node)
+        fleet.add(fleet.zones[node])
+        night.note_fault()
+        is_running = night.wait(lambda past=saved_step + 100: night.saved_step > past)
+    yield
+
+
+@contextlib.contextmanager
 def lose_zone(night: Night) -> Iterator[None]:
     """The program's, in which the leader is taken to be."""
     if night.reach("training"):
@@ -213,6 +236,9 @@ CASES = {
     "churn-10": partial(churn, every_s=10),
     "churn-5": partial(churn, every_s=5),
     "churn-sigterm": partial(churn, every_s=10, how="give_notice"),
+    "churn-sigterm-5": partial(churn, every_s=5, how="give_notice"),
+    "members": stop_gang,
+    "program": partial(stop_gang, by_program=True),
     "zone": lose_zone,
     "memory": hog_memory,
 } | {
@@ -224,8 +250,8 @@ CASES = {
 
 def run(case: str, data: Path, args: argparse.Namespace) -> dict:
     limit = ("--memory-limit=700MB",) * (case == "memory")
-    with breakable_cluster(Fleet, memory=args.memory, options=limit) as fleet:
-        night = Night(fleet.up(), data, args.seconds, args.seed)
+    with breakable_cluster(Fleet, memory=args.memory, options=limit, has_stable=args.stable) as fleet:
+        night = Night(fleet.up(), data, args.seconds, args.seed, args.replicas)
         with CASES.get(case, contextlib.nullcontext)(night):
             night.wait(lambda: False)
             figures = {"case": case} | night.figures()
@@ -243,6 +269,8 @@ def main() -> None:
     parser.add_argument("--gb", type=float, default=2, help="of logs")
     parser.add_argument("--memory", default="16MB", help="of each store")
     parser.add_argument("--seed", type=int, default=0, help="of the faults")
+    parser.add_argument("--stable", action="store_true", help="give the program a machine that stays")
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     parser.add_argument("--logs", type=Path, help="a folder for each case's output and events")
     args = parser.parse_args()

@@ -45,6 +45,7 @@ def main() -> None:
     parser.add_argument("data", help="as for nightly_job.py")
     parser.add_argument("--scan-s", type=float, required=True, help="of all slots together")
     parser.add_argument("--train-s", type=float, required=True)
+    parser.add_argument("--replicas", type=int, default=1)
     args = parser.parse_args()
     expected = json.loads(Path(args.data, "reference.json").read_text())
     epochs = max(2, round(args.train_s / STEP_S * WORKERS * BATCH / expected["rows"]))
@@ -54,7 +55,8 @@ def main() -> None:
         logs = dl.read_csv(f"{args.data}/logs/*.csv", schema=f.LOG_SCHEMA).filter(f.IS_ARRIVAL)
         logs = logs.map_batches(partial(work, row_s=args.scan_s / expected["rows"]), schema=f.LOG_SCHEMA)
         rows = feature_rows(args.data, logs)
-        return dl.later(dl.train, partial(fit, epochs=epochs), rows, workers=WORKERS, name="night")
+        options = {"workers": WORKERS, "replicas": args.replicas, "name": "night"}
+        return dl.later(dl.train, partial(fit, epochs=epochs), rows, **options)
 
     @dl.step(repeatable=True)
     def check(train):
