@@ -391,3 +391,32 @@ async def test_another_token_deletes_nothing_and_with_the_old_one_the_parts_are_
     await held.prune(PruneArtifacts(1, "r1", second, ended=True))
     monkeypatch.delenv("DRUMLINE_OLD_TOKEN")
     assert await open_vault(rig, []).read(ReadPart(second, digest_of(LARGE), 0, len(LARGE))) == LARGE
+
+
+def test_copies_beyond_the_first_bytes_are_offered_at_once_and_checked_after(tmp_path, monkeypatch):
+    async def scenario():
+        lost = []
+
+        def started():
+            store = vault.CheckpointStore(tmp_path, None, None, lost.append, None)
+            store.load()
+            return store
+
+        store, made = started(), [artifact_of(LARGE[step:], step=step) for step in range(4)]
+        for artifact, parts in made:
+            await store.hold(artifact, parts)
+        sound, rotten, unnoted, short = (artifact for artifact, _ in made)
+        paths = {each: next(iter(held.layout.parts.values())).path for each, held in store._held.items()}
+        flip(paths[rotten], 100), flip(paths[unnoted], 100), paths[short].write_bytes(b"x")
+        monkeypatch.setattr(vault, "CHECKED_FIRST_BYTES", 0)
+        store = started()
+        assert {copy.artifact for copy in store.copies} == {sound, rotten, unnoted}
+        with pytest.raises(DataLostError):
+            await store.note_commit(unnoted, 1)
+        scrubbing = asyncio.create_task(store.scrub_forever())
+        await until(lambda: lost == [unnoted, rotten])
+        scrubbing.cancel()
+        assert [copy.artifact for copy in store.copies] == [sound]
+
+    monkeypatch.setenv("DRUMLINE_TOKEN", KEY.decode())
+    asyncio.run(scenario())

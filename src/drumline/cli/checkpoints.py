@@ -30,7 +30,7 @@ FIELDS = ("run", "name", "job", "state", "saved_step", "saved_on")
 
 
 def _saved_runs(dir: Path | None) -> list[GangStatus]:
-    return [gang for gang in ask(dir, GetStatus()).gangs if gang.saved_step is not None]
+    return [gang for gang in ask(dir, GetStatus(is_whole=True)).gangs if gang.saved_step is not None]
 
 
 def list_checkpoints(json: Json = False, dir: Dir = None) -> None:
@@ -51,7 +51,7 @@ def delete(
 ) -> None:
     """Delete ended runs' checkpoints from every node, and from the backup."""
     # A run that saved nothing counts too: it is what keeps `resume=True` from the run before it.
-    known = [gang for gang in ask(dir, GetStatus()).gangs if not gang.is_deleted]
+    known = [gang for gang in ask(dir, GetStatus(is_whole=True)).gangs if not gang.is_deleted]
     runs = dict.fromkeys([_only_match(name, known) for name in names])
     # Newest first, since a run that resumed another may still have that one's checkpoint.
     for run in sorted(runs, key=lambda run: (len(run), run), reverse=True):

@@ -96,7 +96,7 @@ def _sync_before_down(cluster: LocalCluster) -> bool:
 
 def remove_node(node: Annotated[str, Argument(help="The node's id.")], dir: Dir = None) -> None:
     """Stop waiting for a node that will not return."""
-    if node not in {known.id for known in ask(dir, GetStatus()).nodes}:
+    if node not in {known.id for known in ask(dir, GetStatus(is_whole=True)).nodes}:
         raise LaunchError(f"there is no node {node!r}: `drumline status` lists them")
     ask(dir, RemoveNode(node))
     print(f"Removed {node}.")

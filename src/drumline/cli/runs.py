@@ -17,7 +17,7 @@ from drumline.runtime.session.display import duration, epoch_of, figure
 
 def runs(json: Json = False, dir: Dir = None) -> None:
     """List the training runs: when each began, how long it took, how it ended and what it last reported."""
-    gangs = ask(dir, GetStatus()).gangs
+    gangs = ask(dir, GetStatus(is_whole=True)).gangs
     if json:
         return print_json(gangs)
     if not gangs:
@@ -43,7 +43,7 @@ def metrics(
     dir: Dir = None,
 ) -> None:
     """Print what a run gave to gang.report, with a row for each step."""
-    gangs = sorted(ask(dir, GetStatus()).gangs, key=lambda gang: gang.ranked_at)
+    gangs = sorted(ask(dir, GetStatus(is_whole=True)).gangs, key=lambda gang: gang.ranked_at)
     found = [gang for gang in gangs if gang.name == name] or [gang for gang in gangs if gang.run == name]
     if not found:
         raise Error(f"there is no run named {name!r}: `drumline runs` lists them")

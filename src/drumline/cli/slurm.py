@@ -137,7 +137,7 @@ def _sync() -> list[str]:
     backup = ask(None, CheckBackup(), BACKUP_TIMEOUT_S) if has_backup else None
     return [
         f"{run.run} ({run.name!r})"
-        for run in ask(None, GetStatus()).gangs
+        for run in ask(None, GetStatus(is_whole=True)).gangs
         if run.name and (run.saved_step, run.saving_step) != (None, None)
         if not backup or backup.runs is None or run.run in backup.left_out
     ]

@@ -3,8 +3,10 @@
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
+from typer import Option
 
 from drumline.cli.common import Dir, Json, ask
 from drumline.cli.output import counted, print_json, print_table, size
@@ -29,10 +31,14 @@ OLDEST_TASKS = 10
 STEP_COLUMNS = ["rows", "own work", "exchange", "step"]
 
 
-def status(json: Json = False, dir: Dir = None) -> None:
+def status(
+    json: Json = False,
+    is_whole: Annotated[bool, Option("--all", help="Also the oldest dead nodes and ended runs.")] = False,
+    dir: Dir = None,
+) -> None:
     """Show controllers, nodes, jobs and gangs, and what each job waits for."""
     try:
-        current = ask(dir, GetStatus())
+        current = ask(dir, GetStatus(is_whole))
     except ClusterUnavailableError as error:
         seen = _seen_from_outside(dir)
         alive = sum(node.state == "alive" for node in seen.nodes)
@@ -78,7 +84,7 @@ def _seen_from_outside(dir: Path | None) -> Status:
 def _show(current: Status) -> None:
     alive = [node for node in current.nodes if node.state == "alive"]
     print(
-        f"{len(alive):,} of {counted(len(current.nodes), 'node')} alive, "
+        f"{len(alive):,} of {counted(len(current.nodes) + current.unlisted_nodes, 'node')} alive, "
         f"{sum(node.slots_used for node in alive):,} of {counted(sum(node.slots for node in alive), 'slot')} "
         f"in use, {size(sum(node.store_bytes for node in alive))} stored, "
         f"{size(sum(node.spilled_bytes for node in alive))} spilled"

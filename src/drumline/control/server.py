@@ -22,6 +22,7 @@ from drumline.control.config import ControllerConfig
 from drumline.control.machine import effects
 from drumline.control.machine.controller import TICK_S, Controller
 from drumline.control.machine.effects import Input, Refuse, Reply, Write
+from drumline.control.giving_way import Seekers
 from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.control.records.sealed import opened, sealed
 from drumline.errors import ClusterUnavailableError
@@ -91,7 +92,8 @@ class ControllerServer:
         self._peer_numbers = itertools.count(1)
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
-        self._returns = BackgroundTasks()
+        self._returns, self._seekers = BackgroundTasks(), Seekers()
+        records.count_seekers = lambda: self._seekers.count(time.monotonic())
         self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write | None] = asyncio.Queue()  # None ends the term.
         self._broken: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -115,8 +117,10 @@ class ControllerServer:
             log.warning("term %d is over", term.number)
 
     def _receive(self, link: Connection, call_id: int, request: Request[Any]) -> None:
+        if (is_seeking := isinstance(request, FindLeader) and request.build == BUILD) and request.node:
+            self._seekers.note(request.node, time.monotonic())
         if not self._machine:
-            is_led = request == FindLeader(BUILD) and self._records.hears_leader()
+            is_led = is_seeking and self._records.hears_leader()
             refusal = OtherLeaderError if is_led else NotLeaderError
             return link.refuse(call_id, refusal(f"controller {self._config.id} does not lead"))
         if isinstance(request, FindLeader) and request.build != BUILD:
@@ -159,6 +163,9 @@ class ControllerServer:
             now = time.monotonic()
             self._feed(effects.TimePassed(0 if self._records.is_in_doubt() else now - last))
             last = now
+            if self._seekers.must_give_way(self._records.seekers_at_standby(), machine.nodes_heard, now):
+                log.warning("most nodes cannot reach this controller, so it gives way to another")
+                return self._records.give_way()
             if machine.stale != logged and machine.is_settled:
                 log.error("%s", logged := machine.stale)
             await asyncio.sleep(TICK_S)

@@ -82,7 +82,8 @@ class _Collector:
 
     def collect(self) -> Iterator[Metric]:
         status = self.status
-        yield _by_state("nodes", {s: sum(n.state == s for n in status.nodes) for s in ("alive", "dead")})
+        alive = sum(node.state == "alive" for node in status.nodes)
+        yield _by_state("nodes", {"alive": alive, "dead": len(status.nodes) + status.unlisted_nodes - alive})
         yield _by_state("jobs", Counter[str](job.state for job in status.jobs))
         yield _by_state("gangs", Counter[str](gang.state for gang in status.gangs))
         wanted = "Slots with which no job would wait, including those in use."

@@ -47,6 +47,7 @@ log = logging.getLogger(__name__)
 
 SCRUB_INTERVAL_S = 30.0
 SCRUB_BYTES_PER_S = 5e6
+CHECKED_FIRST_BYTES = 256 * 2**20  # Before the node joins. The rest are checked right after.
 FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
 READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
@@ -81,6 +82,7 @@ class CheckpointStore:
         self._doubted: dict[Artifact, _HeldArtifact] = {}
         self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
         self._identified: dict[Artifact, Path] = {}  # Those of them whose labels say what they are.
+        self._unchecked: set[Artifact] = set()  # Held, and not read since the node began.
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -106,8 +108,18 @@ class CheckpointStore:
         return [*self._doubted, *self._identified]
 
     def load(self) -> None:
-        # On the loop: nothing else runs yet, and an idle node needs no thread.
-        found = files.scan(self._folder, self._tokens)
+        """On the loop: nothing else runs yet, and an idle node needs no thread."""
+        left = CHECKED_FIRST_BYTES
+
+        def passes(layout: ArtifactLayout) -> bool:
+            nonlocal left
+            if layout.size > left:
+                self._unchecked.add(layout.artifact)
+                return files.is_complete(layout)
+            left -= layout.size
+            return files.is_intact(layout)
+
+        found = files.scan(self._folder, self._tokens, passes=passes)
         if found.leftovers:
             log.warning("removing %d unfinished files from %s", len(found.leftovers), self._folder)
             files.remove(found.leftovers)
@@ -160,6 +172,8 @@ class CheckpointStore:
             del self._repairs[repair.artifact]
 
     async def note_commit(self, artifact: Artifact, revision: int) -> None:
+        if artifact in self._unchecked:
+            await self.check(artifact)
         async with self._naming:
             held = self._find(artifact)
             if (noted := held.revision) is None or noted < revision:
@@ -203,9 +217,12 @@ class CheckpointStore:
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
+        for held in sorted(self._held.values(), key=lambda each: each.revision or 0, reverse=True):
+            if held.layout.artifact in self._unchecked:
+                await self._verify(held)
         async for _ in every(SCRUB_INTERVAL_S):
             for held in list(self._held.values()):
-                await asyncio.sleep(sum(part.size for part in held.layout.parts.values()) / SCRUB_BYTES_PER_S)
+                await asyncio.sleep(held.layout.size / SCRUB_BYTES_PER_S)
                 await self._verify(held)
 
     async def recheck_forever(self) -> None:
@@ -249,6 +266,7 @@ class CheckpointStore:
         try:
             if self._is_held(held) and not await off_loop(files.is_intact, held.layout):
                 self._doubt(held)
+            self._unchecked.discard(held.layout.artifact)
         except OSError as error:
             log.warning("could not check %s: %s", held.layout.path, error)
 

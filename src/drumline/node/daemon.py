@@ -98,7 +98,7 @@ class NodeDaemon:
         self._stopping, self._tasks = stopping, BackgroundTasks()
         self._attempts, self._checkup = Attempts(), Checkup(folder.checkpoints)
         self._last_assignment = (-1, -1)
-        self._membership = membership = LeaderSession(self, folder, config.controllers, key)
+        self._membership = membership = LeaderSession(self, folder, config, key)
         self._processes = Processes()
         self._wards = Wards(self._processes, lambda: membership.is_on_probation)
         self._sampler = Sampler(self._tasks)

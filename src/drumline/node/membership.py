@@ -6,10 +6,11 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any, Protocol
 
 from drumline.errors import ClusterUnavailableError, Error
+from drumline.node.config import NodeConfig
 from drumline.node.folder import NodeFolder
 from drumline.node.pulse import Pulse
 from drumline.protocol.control_messages import Heard, Heartbeat, Leader, NotLeaderError, Register
@@ -59,8 +60,8 @@ class Joins:
 class LeaderSession:
     """Owns the link to the leader, and obeys only orders of the highest term that the node has seen."""
 
-    def __init__(self, node: Registrant, folder: NodeFolder, controllers: Sequence[str], key: bytes) -> None:
-        self._node, self._folder, self._controllers, self._key = node, folder, controllers, key
+    def __init__(self, node: Registrant, folder: NodeFolder, config: NodeConfig, key: bytes) -> None:
+        self._node, self._folder, self._config, self._key = node, folder, config, key
         self._orders = Routes()
         self._leader: Connection | None = None
         self._link: LeaderLink | None = None
@@ -123,7 +124,12 @@ class LeaderSession:
     async def _keep_linked(self) -> None:
         while True:
             self._link = link = LeaderLink(
-                self._controllers, self._key, self._orders, self._register, self._beat
+                self._config.controllers,
+                self._key,
+                self._orders,
+                self._register,
+                self._beat,
+                node=self._config.id,
             )
             try:
                 while True:

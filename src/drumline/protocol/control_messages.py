@@ -30,13 +30,14 @@ class Leader(Struct, frozen=True, omit_defaults=True):
     is_lone: bool = False
 
 
-class FindLeader(Request[Leader], id=2046540883):  # As every release has it.
+class FindLeader(Request[Leader], id=2046540883, omit_defaults=True):  # As every release has it.
     """The first request on a connection, and its ping.
 
     Raises `NotLeaderError`, or from a leader of another build `ClusterUnavailableError`.
     """
 
     build: str = FIRST_BUILD
+    node: str = ""  # From a node that looks for a leader.
 
 
 # From nodes.

@@ -49,7 +49,9 @@ class LeaderLink:
         ping: Callable[[Connection], Coroutine[None, None, float]] = _find_leader,
         never_hangs_up: bool = False,
         keeps_to_cluster: bool = False,
+        node: str = "",
     ) -> None:
+        self._question = FindLeader(BUILD, node)
         self._never_hangs_up, self._keeps_to_cluster = never_hangs_up, keeps_to_cluster
         self._cluster: str | None = None
         self._addresses, self._key, self._routes, self._greet = addresses, key, routes, greet
@@ -169,8 +171,19 @@ class LeaderLink:
         self._ready.set()
 
     async def _search(self, above_term: int, echo: Ping = None) -> tuple[Connection, Leader] | None:
-        """Ask all controllers at once, so that a paused one costs no time."""
-        probes = [asyncio.create_task(self._probe(address, above_term, echo)) for address in self._addresses]
+        """Ask all controllers at once, so that a paused one costs no time. It may be replaced meanwhile."""
+        unanswered = set(self._addresses)
+
+        async def ask(address: str) -> tuple[Connection, Leader] | None:
+            while not (found := await self._probe(address, above_term, echo)):
+                unanswered.discard(address)
+                if unanswered and address in self._standbys:
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                if not (unanswered and address in self._standbys):
+                    break
+            return found
+
+        probes = [asyncio.create_task(ask(address)) for address in self._addresses]
         found = None
         try:
             for probe in asyncio.as_completed(probes):
@@ -190,7 +203,7 @@ class LeaderLink:
             async with asyncio.timeout(PING_TIMEOUT_S):
                 if connection is None or connection.closed:
                     connection = await connect(address, self._key, self._routes)
-                leader = await connection.call(FindLeader(BUILD))
+                leader = await connection.call(self._question)
             self._answered_at[address] = time.monotonic()
             if leader.build != BUILD:
                 raise ClusterUnavailableError(build_mismatch(leader.build, BUILD))

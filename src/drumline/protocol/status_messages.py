@@ -221,6 +221,8 @@ class Status(Struct):
     jobs: list[JobStatus]
     gangs: list[GangStatus]
     slots_wanted: int = 0  # By all jobs, including those that they hold.
+    unlisted_nodes: int = 0  # Dead for longest.
+    unlisted_gangs: int = 0  # The oldest, of jobs that are forgotten.
 
 
 WANT_REPEAT_S = 0.5
@@ -235,7 +237,7 @@ class WantSlots(Request[None], id=430):
 
 
 class GetStatus(Request[Status], id=403):
-    pass
+    is_whole: bool = False  # Else its size does not grow with the cluster's past.
 
 
 class Event(Struct):

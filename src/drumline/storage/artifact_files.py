@@ -55,6 +55,10 @@ class ArtifactLayout(NamedTuple):
     def files(self) -> set[Path]:
         return {self.path, label_of(self.path)} | {extent.path for extent in self.parts.values()}
 
+    @property
+    def size(self) -> int:
+        return sum(extent.size for extent in self.parts.values())
+
     def commit_note(self, revision: int) -> Path:
         return commit_note_of(self.path, revision)
 
@@ -150,6 +154,13 @@ def is_intact(layout: ArtifactLayout) -> bool:
     )
 
 
+def is_complete(layout: ArtifactLayout) -> bool:
+    """Whether every part's bytes are there. None is read."""
+    with _damage_suppressed():
+        return all(each.path.stat().st_size >= each.offset + each.size for each in layout.parts.values())
+    return False
+
+
 @contextlib.contextmanager
 def _damage_suppressed() -> Iterator[None]:
     """Only a file that is gone or unreadable fails a check. Other errors, such as EMFILE, are raised."""
@@ -224,7 +235,10 @@ def read_layout(path: Path, tokens: Sequence[bytes]) -> ArtifactLayout | None:
 
 
 def scan(
-    folder: Path, tokens: Sequence[bytes], on_locked: Callable[[Path, LockedError], None] | None = None
+    folder: Path,
+    tokens: Sequence[bytes],
+    on_locked: Callable[[Path, LockedError], None] | None = None,
+    passes: Callable[[ArtifactLayout], bool] = is_intact,
 ) -> Scan:
     make_folder(folder)
     files = set(folder.iterdir())
@@ -244,7 +258,7 @@ def scan(
             on_locked(path, error)
             layout = None
         if layout:
-            (found.intact if is_intact(layout) else found.doubted).append(ScannedArtifact(layout, revision))
+            (found.intact if passes(layout) else found.doubted).append(ScannedArtifact(layout, revision))
             files -= layout.files | (set() if revision is None else {layout.commit_note(revision)})
         else:
             found.unknown[path] = revision

@@ -62,6 +62,21 @@ def test_a_gang_runs_on_when_its_leader_is_cut_off_from_the_other_controllers(ma
         assert len({began.generation for began in trial.record[Began]}) == 1
 
 
+@pytest.mark.parametrize("spared", [0, 1])
+def test_a_gang_runs_on_when_most_nodes_cannot_reach_its_leader(make_hosts, gated_job, spared):
+    hosts = make_hosts(controllers=3)
+    with Trial(hosts, gated_job, holds=[250], every=100) as trial:
+        trial.start().reach(250)
+        trial.note_fault("cut partly", [old := hosts.leader()])
+        nodes = [id for id in hosts.machines if id.startswith("n")][spared:]
+        hosts.hide_from_leader(*nodes)
+        hosts.namespace(old).drop("input", list(map(hosts._ip, nodes)))
+        trial.wait_for(lambda: hosts.leader() != old, "a successor")
+        trial.release(250)
+        trial.finish().check()
+        assert hosts.log(old).count("gives way") == 1
+
+
 def test_a_submitted_program_waits_for_a_leader_longer_than_any_other(make_cluster, tmp_path):
     cluster = make_cluster(nodes=2, slots=1)
     submitting = cluster.start_cli("submit", cluster.write(IMPATIENT), "--", tmp_path)

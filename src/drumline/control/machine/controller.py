@@ -27,6 +27,7 @@ from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain, Vacating
 from drumline.protocol.health_messages import NoteHealth, StillAlive
+from drumline.protocol.leader_link import PING_TIMEOUT_S
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.frames import FencedError
@@ -71,7 +72,7 @@ class Controller:
         self._stalls = Stalls(state, lambda job: self.board.waiting_for(job, self._awaited_by))
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
-            GetStatus: lambda call, _: outbox.reply(call, self.board.status(self._awaited_by)),
+            GetStatus: outbox.answering(lambda asked: self.board.status(self._awaited_by, asked.is_whole)),
             Drain: lambda call, request: outbox.reply(call, self._draining.drain(request)),
             Vacating: self._draining.report,
             NoteHealth: lambda _, note: state.membership.note_health(note),
@@ -115,6 +116,10 @@ class Controller:
     def address_of_node(self, peer: int) -> str | None:
         member = self._membership.by_peer.get(peer)
         return member.info.address if member else None
+
+    def nodes_heard(self) -> list[str]:
+        now, live = self._outbox.now, self._membership.live
+        return [id for id, each in live.items() if now - each.heard_at < PING_TIMEOUT_S + each.rest_s]
 
     def see_neighbours_with(self, is_held_up: Callable[[int], bool]) -> None:
         self._membership.is_held_up = is_held_up

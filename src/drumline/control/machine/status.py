@@ -34,6 +34,7 @@ SHORTAGES = {
 # The slowest rank is named if its rows and work exceed the median rank's by this share of a step.
 SLOWEST_MARGIN = 0.1
 OLD_REPORT_S = 5.0  # A program reports four times a second.
+DEAD_NODES_LISTED, JOBLESS_RUNS_LISTED = 1000, 200
 
 
 class StatusBoard:
@@ -72,12 +73,17 @@ class StatusBoard:
             return job.record.traceback
         return self._runs.get(request.id).record.error or ""
 
-    def status(self, held_for: Callable[[str], str | None] | None) -> Status:
+    def status(self, held_for: Callable[[str], str | None] | None, is_whole: bool = False) -> Status:
         """`held_for` says for what the controller is holding back a job."""
         lacking = self._shortages()
         whole = ((info, info.slots) for info in self._membership.infos())
         measured = {node.id: node for node in self._membership.candidates(whole, 1)}
         known = [record for record in self._membership.records.values() if record.state != "removed"]
+        dead = sorted((each for each in known if each.state != "alive"), key=lambda each: each.last_told or 0)
+        jobless = [id for id, gang in self._runs.all.items() if gang.record.job not in self._jobs.all]
+        old_nodes = set() if is_whole else {record.id for record in dead[:-DEAD_NODES_LISTED]}
+        old_runs = set() if is_whole else set(jobless[:-JOBLESS_RUNS_LISTED])
+        known = [record for record in known if record.id not in old_nodes]
         spare = self.demand.spare_nodes(wanted := self.demand.slots_wanted())
         return Status(
             self.controllers(),
@@ -86,8 +92,10 @@ class StatusBoard:
                 self._job(job, (held_for and held_for(id)) or lacking.get(id))
                 for id, job in self._jobs.all.items()
             ],
-            [self._gang(gang) for gang in self._runs.all.values()],
+            [self._gang(gang) for id, gang in self._runs.all.items() if id not in old_runs],
             slots_wanted=wanted,
+            unlisted_nodes=len(old_nodes),
+            unlisted_gangs=len(old_runs),
         )
 
     def waiting_for(self, job: Job, held_for: Callable[[str], str | None]) -> str | None:

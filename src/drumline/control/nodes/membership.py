@@ -95,6 +95,7 @@ class Membership:
         self._removed = {record.id for record in records if record.state == "removed"}
         self._draining = {record.id for record in records if record.drain}
         self._of_old_release = {record.id for record in records if not record.follows_reboots}
+        self._rebooted = {record.id for record in records if record.rebooted_as} - self._removed
         self._by_last_heard: OrderedDict[str, MemberNode] = OrderedDict()
         self._rotation: OrderedDict[str, MemberNode] = OrderedDict()
         self.saved_revision = 0  # At the newest commit that this leader has made.
@@ -106,7 +107,8 @@ class Membership:
         self._first_peers = Peers(each.info for each in self.expected.values())
         self.is_held_up: Callable[[int], bool] = lambda pid: False  # For a node on the leader's own host.
         self._longest_gap_s = 0.0
-        self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * len(records)
+        crowds = Counter(record.info.host for record in self.expected.values()).values()
+        self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * max(crowds, default=0)
         self._report_by = self._report_wait_s
 
     @property
@@ -278,6 +280,7 @@ class Membership:
         self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
         self.unheard.discard(id)
         self._removed.discard(id)
+        self._rebooted.discard(id)
         return info
 
     def connect(self, info: NodeInfo, peer: int, processor: Processor) -> MemberNode:
@@ -290,9 +293,8 @@ class Membership:
         self._zones[info.zone] += 1
         self._note_old_reboots(info)
         if self.hosts[info.host] == 1:  # Its host has not booted again after all.
-            for record in (each for each in self._kept() if each.rebooted_as and each.info.host == info.host):
-                record.rebooted_as = None
-                self._outbox.save(record)
+            for id in sorted(id for id in self._rebooted if self.records[id].info.host == info.host):
+                self._set_rebooted(self.records[id], None)
         if self._outbox.now <= self._report_by:  # Each report extends the wait for the others.
             self._report_by = min(self._outbox.now + self._report_wait_s, 2 * MAX_SILENCE_S)
         return member
@@ -441,6 +443,7 @@ class Membership:
         self._events.add("node removed", id, cause)
         self.unheard.discard(id)
         self._removed.add(id)
+        self._rebooted.discard(id)
 
     def _kept(self) -> Iterator[NodeRecord]:
         return (record for record in self.records.values() if record.state != "removed")
@@ -463,16 +466,19 @@ class Membership:
 
     def _rename_host(self, old: str, new: str) -> None:
         for record in (each for each in self._kept() if self._host_of(each) == old != new):
-            record.rebooted_as = new
-            self._outbox.save(record)
+            self._set_rebooted(record, new)
+
+    def _set_rebooted(self, record: NodeRecord, host: str | None) -> None:
+        record.rebooted_as = host
+        (self._rebooted.add if host else self._rebooted.discard)(record.id)
+        self._outbox.save(record)
 
     def _note_old_reboots(self, now: NodeInfo) -> None:
         """For the boots that an earlier release saw, only the address is left to go by."""
         self._of_old_release.discard(now.id)
         for record in map(self.records.__getitem__, self._of_old_release):
             if self._host_of(record) not in self.hosts and _ip_of(record.info) == _ip_of(now):
-                record.rebooted_as = now.host
-                self._outbox.save(record)
+                self._set_rebooted(record, now.host)
 
     def _forget(self, id: str) -> None:
         self.expected.pop(id, None)

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from msgspec import Struct
@@ -70,6 +70,7 @@ class Term(Protocol):
 class Records(ABC):
     def __init__(self) -> None:
         self.announced: dict[str, bytes] = {}  # Small values for the other controllers, which need no term.
+        self.count_seekers: Callable[[], int] = lambda: 0  # Of the nodes that ask this one who leads.
         self._term: Term | None = None
 
     @abstractmethod
@@ -90,6 +91,14 @@ class Records(ABC):
     def hears_leader(self) -> bool:
         """Whether another controller has just said that it leads."""
         return False
+
+    def seekers_at_standby(self) -> int:
+        """The most that any controller has counted which could lead in this one's place."""
+        return 0
+
+    def give_way(self) -> None:
+        """End the term, and leave the next to another."""
+        self._end_term()
 
     def _end_term(self) -> None:
         if self._term:

@@ -159,6 +159,12 @@ class Archive:
             self._delete_log(run)
             self._outbox.delete(ProgressRecord, id)
 
+    def forget_members(self, id: str) -> None:
+        """Of a run that outlasts its job, for its checkpoint."""
+        if (run := self._runs.get(id)) and run.progress.members:
+            run.progress = replace(run.progress, members=[], nodes=[], slow_steps=[])
+            self.store_run(id, has_ended=True)
+
     def forget_job(self, job: str) -> None:
         self._unstored_stages.pop(job, None)
         if self._stages.pop(job, None) is not None:

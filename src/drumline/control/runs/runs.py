@@ -395,6 +395,8 @@ class Runs:
 
     def forget_job(self, job: str) -> None:
         self._archive.forget_job(job)
+        for gang in self.of_job(job):
+            self._archive.forget_members(gang.record.id)
         jobless = [
             g for g in self.all.values() if g.record.job not in self._jobs.all and not g.record.restored
         ]

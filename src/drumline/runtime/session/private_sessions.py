@@ -115,7 +115,7 @@ def _folder_of(session: Session, question: FindCheckpoint, resume: bool) -> Path
             if dir == session.dir
             else visit(session, dir, question.name) as at
         ):
-            runs = at.run(at.leader.call(GetStatus())).gangs
+            runs = at.run(at.leader.call(GetStatus(is_whole=True))).gangs
         found += ((run, dir) for run in runs if run.name == question.name and run.saved_step is not None)
     if not resume and any(run.state == "finished" for run, _ in found):  # As one controller chooses.
         passed = ("failed", "cancelled", *(("queued", "reserving", "running") * question.prefers_finished))
@@ -182,7 +182,7 @@ def _join(endpoint: Endpoint) -> Session:
 
 async def _delete_unnamed_runs(session: Session) -> None:
     """Those that earlier programs left in a folder that stays."""
-    for gang in (await session.leader.call(GetStatus())).gangs:
+    for gang in (await session.leader.call(GetStatus(is_whole=True))).gangs:
         if gang.name is None and gang.saved_step is not None and gang.has_ended:
             await session.leader.call(DeleteCheckpoint(gang.run))
 

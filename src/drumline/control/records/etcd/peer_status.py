@@ -34,6 +34,7 @@ class PeerReport(Struct, frozen=True):
     restarts: frozenset[str]
     is_sound: bool  # Its member votes, and its disk answers promptly.
     unwanted: str | None = None  # The controller whose member must stand aside.
+    seekers: int = 0  # Nodes that ask it who leads.
 
 
 class GetReport(Request[PeerReport], id=2929193878):  # As every release has it.

@@ -36,7 +36,7 @@ class EtcdRecords(Records):
         (self._me,) = (peer for peer in peers if peer.id == id)
         credentials = write_credentials(dir / "tls", token, [split_address(self._me.address)[0], LOOPBACK])
         self._member = EtcdMember(self._me, peers, dir, host, credentials)
-        self._disk = DiskWatch(dir)
+        self._disk, self._defers_until = DiskWatch(dir), 0.0
         self._peer_status = PeerStatus(self._me, peers, host, token.encode(), self._report)
         self._tasks = BackgroundTasks()
         keeping = self._member.keep_running(self._peer_status.contacts, self._is_calm)
@@ -78,10 +78,21 @@ class EtcdRecords(Records):
         contacts = self._peer_status.contacts.values()
         return any(each.report and each.report.term and each.silent_s < HEARD_S for each in contacts)
 
+    def seekers_at_standby(self) -> int:
+        return max((each.seekers for each in self._reports().values() if each.is_sound), default=0)
+
+    def give_way(self) -> None:
+        self._defers_until = time.monotonic() + REST_S
+        self._end_term()
+
     async def close(self) -> None:
         self._end_term()
         self._peer_status.close()
         await self._tasks.cancel_and_wait()
+
+    @property
+    def _defers(self) -> bool:
+        return time.monotonic() < self._defers_until
 
     def _is_calm(self) -> bool:
         """Whether every member serves and the recorded leader leads, so that polling can slow down."""
@@ -92,7 +103,7 @@ class EtcdRecords(Records):
 
     def _should_take_over(self, head: Head) -> bool:
         reports = self._reports()
-        if head.leader in reports and reports[head.leader].term == head.term:
+        if self._defers or (head.leader in reports and reports[head.leader].term == head.term):
             return False
         # Raft's leader goes first. Two that cannot hear each other would otherwise take turns for ever.
         return not any(report.leads_raft for report in reports.values())
@@ -162,9 +173,16 @@ class EtcdRecords(Records):
         is_sound = member.votes and self._disk.is_prompt
         is_stuck = self._disk.silent_s >= LONGEST_ABSENCE_S
         standing = member.standing and replace(member.standing, is_stuck=is_stuck)
-        restarts = self._restarts()
+        goes_first, restarts = member.leads_raft and not self._defers, self._restarts()
         return PeerReport(
-            standing, term, member.leads_raft, announcements, restarts, is_sound, member.unwanted
+            standing,
+            term,
+            goes_first,
+            announcements,
+            restarts,
+            is_sound,
+            member.unwanted,
+            self.count_seekers(),
         )
 
     def _restarts(self) -> frozenset[str]:
