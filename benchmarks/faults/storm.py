@@ -32,7 +32,7 @@ POLL_S, RECOVERY_S, LONGEST_RUN = 2.0, 20.0, 5  # The last is in clean runs.
 # The stores are scaled down with the rows. A node with a real one keeps its libraries loaded between workers.
 STAYS_WARM = """
 import sys
-if "node" in sys.orig_argv:
+if "drumline.node" in sys.orig_argv:
     from drumline.node import daemon
     daemon.STAY_WARM_STORE_BYTES = 0
 """
