@@ -2,8 +2,9 @@
 
 import pytest
 
-from drumline.control import jobs, status
-from drumline.control.membership import REPORT_WAIT_S
+from drumline.control.jobs import jobs
+from drumline.control.machine import status
+from drumline.control.nodes.membership import REPORT_WAIT_S
 from drumline.protocol import control_messages as messages
 from drumline.protocol.status_messages import GangProgress, GetStatus, MemberStatus, Progress, ReportProgress
 from tests.control.harness import Bench

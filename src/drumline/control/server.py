@@ -19,10 +19,10 @@ import msgspec
 from msgspec.structs import replace
 
 from drumline.control.config import ControllerConfig
+from drumline.control.giving_way import Seekers
 from drumline.control.machine import effects
 from drumline.control.machine.controller import TICK_S, Controller
 from drumline.control.machine.effects import Input, Refuse, Reply, Write
-from drumline.control.giving_way import Seekers
 from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.control.records.sealed import opened, sealed
 from drumline.errors import ClusterUnavailableError
