@@ -226,6 +226,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A node watches its workers' memory](memory-watch.md)
 - [Ending the processes of a paused machine](wardens.md)
 - [When a node without a leader ends its work](cut-off-nodes.md)
+- [A leader that most nodes cannot reach gives way](giving-way.md)
 - [Broken links and long outages](broken-links.md)
 
 ## Monitoring
