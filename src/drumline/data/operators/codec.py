@@ -181,8 +181,8 @@ def size_of(frame: pl.DataFrame) -> int:
 
 
 def gathered(columns: Iterable[pl.Series], rows: pl.Series) -> pl.DataFrame:
-    """`gather` could take a name for a pattern, and a frame that is made from a list renames an empty one."""
-    return pl.DataFrame({each.name: each.alias("").gather(rows) for each in columns})
+    """`gather` would plan a query for each column, and a frame made from a list renames an empty one."""
+    return pl.DataFrame({each.name: each[rows] for each in columns})
 
 
 def slices(frame: pl.DataFrame, limit_bytes: int) -> Iterator[pl.DataFrame]:

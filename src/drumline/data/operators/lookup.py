@@ -93,7 +93,7 @@ class KeyIndex:
         if index._firsts is None or _are_their_codes(keys):
             return index
         firsts = pl.Series(index._firsts)
-        return index if all(key.eq_missing(key.gather(firsts)).all() for key in keys) else None
+        return index if all(key.eq_missing(key[firsts]).all() for key in keys) else None
 
     @cached_property
     def filter(self) -> KeyFilter:
@@ -136,8 +136,8 @@ class KeyIndex:
         if _are_their_codes(keys) and _are_their_codes(self._keys):
             return rows, firsts
         equal = pl.Series.eq_missing if self._nulls_equal else pl.Series.eq
-        theirs = keys if count == len(codes) else [key.gather(pl.Series(rows)) for key in keys]
-        tests = (equal(a.gather(pl.Series(firsts)), b) for a, b in zip(self._keys, theirs, strict=True))
+        theirs = keys if count == len(codes) else [key[pl.Series(rows)] for key in keys]
+        tests = (equal(a[pl.Series(firsts)], b) for a, b in zip(self._keys, theirs, strict=True))
         matched = reduce(operator.and_, tests)
         if matched.all(ignore_nulls=False):
             return rows, firsts

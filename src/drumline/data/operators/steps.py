@@ -164,8 +164,7 @@ def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
         return frame
     rows = pl.Series(np.arange(frame.height, dtype=np.uint32))
     kept = pl.String, pl.Binary, pl.Boolean, pl.Null, pl.Object  # None has NumPy's layout.
-    # Without its name, which `gather` could take for a pattern.
-    return pl.DataFrame({e.name: e if e.dtype in kept else e.alias("").gather(rows) for e in frame})
+    return pl.DataFrame({e.name: e if e.dtype in kept else e[rows] for e in frame})
 
 
 def rows_that_show_types(context: Context, frames: Frames) -> Frames:

@@ -28,15 +28,15 @@ from drumline.data.logical.lowered import (
 )
 from drumline.data.logical.optimizer import Wanted, node_keys, optimize
 from drumline.data.logical.plan import Plan, consumers, walk
-from drumline.data.logical.properties import may_widen, order_depends_on_sizes, properties
+from drumline.data.logical.properties import Properties, may_widen, properties
 from drumline.data.logical.selectors import columns_of
-from drumline.data.logical.subsets import ByPlace, KeySplit, Limit, Sample, Split, Validated
+from drumline.data.logical.subsets import KeySplit, Limit, Sample, Split, Validated
 from drumline.data.logical.window_nodes import AcrossRows
 from drumline.data.operators import blocks, exchange, expansion, groups, sorting, steps
 from drumline.data.operators.context import Reader, Step
 from drumline.data.operators.joins import RIGHT
 from drumline.data.operators.sums import Sums
-from drumline.data.planner import aggregates, few_groups, functions, key_splits, sizes, sorts, subsets
+from drumline.data.planner import aggregates, cuts, few_groups, functions, key_splits, sizes, sorts, subsets
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import JoinPlanner
 from drumline.data.planner.node import NodePlanner
@@ -77,7 +77,8 @@ async def plan_last_stage(
     for node in reversed(list(walk(plan))):
         if isinstance(node, Limit | nodes.ComputedColumns | Project) and uses[node.inputs[0]] == 1:
             limits[node.inputs[0]] = node.rows if isinstance(node, Limit) else limits.get(node)
-    coarse = _cut_coarsely(plan)
+    coarse = cuts.coarse_nodes(plan)
+    unseen = cuts.with_unseen_frames(plan) & coarse if query.saved.version > 7 else ()
     fenced = {node.inputs[0] for node in walk(plan) if isinstance(node, Fence)}
     calling = {node for node in walk(plan) if not isinstance(node, nodes.MapBatches) and calls_function(node)}
     query.has_function_in_expression |= bool(calling)
@@ -123,6 +124,8 @@ async def plan_last_stage(
             partitions = (each for branch in flow.branches for each in branch.inputs)
             query.read_once -= {stage for each in partitions for stage, _ in each.tasks}
         elif uses[node] > 1:
+            if node in unseen:  # A function's small frames are read back several at a time.
+                flow = replace(flow.as_blocks(False), properties=Properties())
             flow = planner.reread(await planner.store("shared", flow.noting_blocks()), "shared")
         shown.setdefault(node, flow.schema)
         return replace(flow, properties=known[node])
@@ -139,19 +142,6 @@ async def sorted_by(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
     return await _Operators(query, "sink", node, None, is_coarse=True).build([flow], flow.schema)
 
 
-def _cut_coarsely(plan: Plan) -> set[Plan]:
-    """The nodes with large partitions. For one behind a fence, only what lies behind that fence counts."""
-    order, fine, coarse = list(walk(plan)), set[Plan](), set[Plan]()
-    for node in order:
-        if not fine.isdisjoint(node.inputs) or _needs_fine_cuts(node):
-            fine.add(node)
-    coarse.update({plan} - fine)
-    for node in reversed(order):
-        if isinstance(node, Fence) or node in coarse:
-            coarse.update(set(node.inputs) - fine)
-    return coarse
-
-
 def _feeding_steps(plan: Plan) -> set[Plan]:
     """The nodes whose frames may reach a step before they are stored, which would unify their types."""
     uses, feeding = consumers(plan), set[Plan]()
@@ -159,17 +149,6 @@ def _feeding_steps(plan: Plan) -> set[Plan]:
         if node in feeding if isinstance(node, Fence | Project) else not isinstance(node, nodes.Repartition):
             feeding.update(child for child in node.inputs if uses[child] == 1 or isinstance(node, Fence))
     return feeding
-
-
-def _needs_fine_cuts(node: Plan) -> bool:
-    """A function may be slow, so its partitions are small.
-
-    Samples and row numbers can depend on the partitions. They get small ones too, so that adding a function
-    after them does not change them.
-    """
-    if isinstance(node, nodes.WithRowIndex | ByPlace):
-        return order_depends_on_sizes(node)
-    return isinstance(node, nodes.MapBatches | nodes.Repartition)
 
 
 class _Operators(NodePlanner):
