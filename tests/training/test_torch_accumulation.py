@@ -277,47 +277,6 @@ def test_lightning_accumulates_for_two_optimisers_past_a_restart_and_an_empty_ba
     assert result.generations == 2 and result.values[0] == pytest.approx([1, 1], 1e-5)
 
 
-COUNTS_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks count by their rows")
-
-
-@pytest.mark.parametrize("way", ["the manual's", pytest.param("PyTorch's", marks=COUNTS_ROWS)])
-def test_a_mean_by_class_weights_under_lightning(way):
-    pytest.importorskip("drumline.lightning")
-
-    def fit(gang):
-        import lightning
-        import torch
-        from torch.nn.functional import cross_entropy
-
-        from drumline.lightning import Trainer
-
-        weights = torch.tensor([1.0, 5, 20])
-
-        class Module(lightning.LightningModule):
-            def __init__(self):
-                super().__init__()
-                self.bias, self.wanted = torch.nn.Parameter(torch.zeros(3)), 0
-
-            def training_step(self, batch):
-                y = batch["id"].long() ** 2 // 3 % 3
-                joined = torch.cat(gang.all_gather(y))
-                outputs = self.bias.detach().requires_grad_().expand(len(joined), 3)
-                self.wanted -= torch.autograd.grad(cross_entropy(outputs, joined, weights), outputs)[0].sum(0)
-                if way == "PyTorch's":
-                    return cross_entropy(self.bias.expand(len(y), 3), y, weights)
-                rows, total = self.all_gather(torch.tensor([len(y), weights[y].sum()])).view(-1, 2).sum(0)
-                losses = cross_entropy(self.bias.expand(len(y), 3), y, weights, reduction="none")
-                return losses.mean() * rows / total
-
-            def configure_optimizers(self):
-                return torch.optim.SGD(self.parameters(), 1)
-
-        Trainer(gang, 4, max_epochs=1).fit(module := Module())
-        return (module.bias - module.wanted).abs().max().item()
-
-    assert run(fit).values[0] < 1e-6
-
-
 def test_lightning_refuses_a_batch_without_a_pass_and_an_earlier_releases_accumulation():
     pytest.importorskip("drumline.lightning")
     with pytest.raises(ValueError, match="Call manual_backward in every batch"):

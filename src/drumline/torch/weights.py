@@ -1,7 +1,8 @@
 """The weight of one rank's gradients, and the refusals where its rows cannot give that."""
 
+import math
 from collections.abc import Iterable
-from typing import NoReturn
+from typing import NoReturn, SupportsFloat
 
 import torch
 
@@ -31,6 +32,12 @@ def weight_of(gang: Gang, module: torch.nn.Module | None, part: object, stated: 
                 f"the loop has read gang.batch_weight, so the ranks' rows would count twice. {ADVICE}"
             )
     return 1 if rows is None else rows
+
+
+def checked(given: SupportsFloat) -> float:
+    if not 0 <= (weight := float(given)) < math.inf:
+        raise ValueError(f"weight must be a finite number and at least 0, not {weight}")
+    return weight
 
 
 def refuse_several(gang: Gang, advice: str) -> NoReturn:
