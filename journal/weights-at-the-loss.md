@@ -24,3 +24,18 @@ It is also refused if the loop has read `batch_weight`, since the rows would the
 - **Bits.** The prototype weighted every loss of Lightning, which would have changed the bits of all its half-finished runs. Only passes of an accumulation are weighted now.
   Those of a run that 0.7.0 began are refused when they read `batch_weight`, since the checkpoint may hold half a sum without weights.
 - **Tables** weigh their updates by whole rows, so they refuse both other weights.
+
+## Means by class weights and tokens
+
+Under Lightning and `weigh_by_rows`, nobody calls `average_gradients`, so `weight=` could not be given, and ranks counted by rows whatever the loss.
+
+| Option | Result |
+|---|---|
+| A way to state the weight, and no more | `cross_entropy(weight=)` stays silently wrong for whoever has not read of it |
+| Run the step on halves of a batch, and compare | It runs the user's code again |
+| Rescale each mean of the graph to all ranks' elements | A loop over rows has a mean for each row, and pooling those across ranks would spoil a right loss |
+| **Read the divisors from the graph, use them if the whole loss has one, and otherwise refuse** | Sixteen ways of writing a loss are within 1e-5 of one process. `mean_by` states the rest |
+
+The graph is only read, just before the backward pass, since it drops its divisors as it runs. The ranks compare theirs in one small `all_gather` a step. A mean by rows keeps its bits.
+
+**A wrong guess.** The first version took a factor for the reciprocal of a divisor. `weight.sum() * ids.mean()` is a mean by rows, and it came out 54% off. A factor that differs between ranks now only refuses, and not even that on a mean by rows, where mixup has one.

@@ -259,7 +259,7 @@ def with_two_optimisers(gang, name):
             is_due = number % 4 == 3 or self.trainer.is_last_batch
             for optimiser, weight in zip(self.optimizers(), self.weights, strict=True):
                 with optimiser.toggle_model(sync_grad=is_due):
-                    self.manual_backward(weight.sum() * ids.mean())
+                    self.manual_backward(weight[0] * ids.mean())
                     if is_due:
                         optimiser.step()
                         optimiser.zero_grad()

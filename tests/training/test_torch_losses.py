@@ -32,13 +32,15 @@ KNOWN = {
     "sequences": lambda x, y, w: cross_entropy(x[..., None], tokens(y)[:, None]),
     "a mask": lambda x, y, w: -(each_row(x, y) * (y > 0)).sum() / (y > 0).sum(),
     "a selection": lambda x, y, w: mse_loss(x[y > 0], 0 * x[y > 0].detach()),
-    "a reciprocal": lambda x, y, w: 1 / CLASSES[y].sum() * (each_row(x, y) * CLASSES[y]).sum(),
+    "rows by a reciprocal": lambda x, y, w: 1 / len(y) * each_row(x, y).sum(),
+    "rows within a sum": lambda x, y, w: (w * y.float().mean()).sum(),
     "two means": lambda x, y, w: (each_row(x, y) * CLASSES[y]).mean() / CLASSES[y].mean(),
     "two heads": lambda x, y, w: torch.stack([cross_entropy(each, y, CLASSES) for each in (x, -x)]).sum(),
     "a term that is off": lambda x, y, w: cross_entropy(x, y, CLASSES) + 0 * x.mean(),
 }
 UNCLEAR = {
     "different things": lambda x, y, w: cross_entropy(x, y, CLASSES) + x.square().mean(),
+    "a number of its own": lambda x, y, w: 1 / CLASSES[y].sum() * (each_row(x, y) * CLASSES[y]).sum(),
     "compiled or custom code": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y),
 }
 
@@ -52,7 +54,7 @@ def judged(way, shares):
     w, ranks, gradients = torch.tensor([0.1, 0.2, 0.4], requires_grad=True), [], []
     for ids in shares:
         losses.read([loss := loss_of(way, ids, w)])
-        ranks.append((len(ids), losses._Pass.divisors))
+        ranks.append((len(ids), losses._Pass.terms))
         gradients += torch.autograd.grad(loss, w)
     return losses.weights_of(ranks), gradients
 
@@ -71,6 +73,10 @@ def test_the_ranks_weights_give_one_processs_gradient(way, sizes):
 def test_a_loss_without_one_divisor_is_refused(way):
     with pytest.raises(ValueError, match=rf"{way}.*mean_by"):
         judged(UNCLEAR[way], torch.arange(8).split(4))
+
+
+def test_a_mean_by_rows_may_have_a_factor_of_its_ranks_own_as_in_mixup():
+    assert judged(lambda x, y, w: y.sum() * cross_entropy(x, y), torch.arange(7).split(4))[0] == [4, 3]
 
 
 def stated(gang, x, y, w):

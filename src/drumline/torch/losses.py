@@ -6,7 +6,7 @@ PyTorch's graph holds each mean's divisor. If the loss has no one divisor, the u
 import functools
 import math
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, SupportsFloat
+from typing import Any, NamedTuple, SupportsFloat
 
 import torch
 from torch._compile import _disable_dynamo
@@ -19,14 +19,27 @@ _ADVICE = (
     "Wrap each mean in drumline.torch.mean_by(gang, mean, weight), where `weight` is what this rank has "
     "divided by, such as gang.batch_rows or mask.sum(). A Lightning module's gang is self.trainer.gang"
 )
-Divisors = list[float] | None  # None if code that cannot be read has made one.
+
+
+class Term(NamedTuple):
+    """How a loss takes in one sum of many numbers."""
+
+    divisor: float = 1
+    factor: float = 1  # It may be a count's reciprocal, or any number of the user's, so it decides nothing.
+    is_mean: bool = False
+
+    def divided(self, by: float) -> "Term":
+        return Term(self.divisor * by, self.factor, True)
+
+
+Terms = list[Term] | None  # None if code that cannot be read has made one.
 
 
 class _Pass:
     """The newest backward pass."""
 
-    divisors: Divisors = None
-    weight: float | None = None  # Once the ranks have compared their divisors.
+    terms: Terms = None
+    weight: tuple[int, float] | None = None  # With its step, once the ranks have compared their terms.
     stated_in = -1  # The step that last called `mean_by`.
 
 
@@ -65,11 +78,8 @@ def read_each_loss() -> None:
 
 def read(losses: Sequence[Any]) -> None:
     with torch.no_grad():
-        found = [each for loss in losses if getattr(loss, "grad_fn", None) for each in _divisors_in(loss)]
-    _Pass.divisors, _Pass.weight = (
-        None if None in found else [each for each in found if each is not None],
-        None,
-    )
+        found = [each for loss in losses if getattr(loss, "grad_fn", None) for each in _terms_in(loss)]
+    _Pass.terms, _Pass.weight = None if None in found else [*filter(None, found)], None
 
 
 def rows_worth(gang: Gang) -> float:
@@ -78,41 +88,47 @@ def rows_worth(gang: Gang) -> float:
     # Earlier releases counted rows, and their runs keep their bits.
     if gang.size == 1 or _Pass.stated_in == gang.step or gang._tracker.began_in < 7:
         return rows
-    if _Pass.weight is None:
-        _Pass.weight = weights_of(gang.all_gather((rows, _Pass.divisors)))[gang.rank]
-        if _Pass.weight != rows and gang._steps.tables.all:
+    if not (_Pass.weight and _Pass.weight[0] == gang.step):
+        terms, _Pass.terms = _Pass.terms, None
+        _Pass.weight = gang.step, weights_of(gang.all_gather((rows, terms)))[gang.rank]
+        if _Pass.weight[1] != rows and gang._steps.tables.all:
             raise ValueError(
                 f"a table weighs each rank by its rows, and this loss is no mean by rows. {_ADVICE}"
             )
-    return _Pass.weight
+    return _Pass.weight[1]
 
 
-def weights_of(ranks: Sequence[tuple[int, Divisors]]) -> list[float]:
-    """Given each rank's rows and divisors. The weights add up to the rows."""
-    rows = [float(count) for count, _ in ranks]
-    if any(count and divisors is None for count, divisors in ranks):
-        raise ValueError(
-            f"this loss comes from compiled or custom code, which hides what it is a mean by. {_ADVICE}"
-        )
-    counted = {(count, tuple(divisors)) for count, divisors in ranks if count and divisors}
-    firsts = [divisors[0] if count and divisors else 0 for count, divisors in ranks]
-    most = max((divisors for _, divisors in counted), default=())
+def weights_of(ranks: Sequence[tuple[int, Terms]]) -> list[float]:
+    """Given each rank's rows and terms. The weights add up to the rows."""
+    if any(count and terms is None for count, terms in ranks):
+        raise ValueError(f"this loss comes from compiled or custom code, which hides its divisors. {_ADVICE}")
+    rows, terms = [float(count) for count, _ in ranks], [(count and own) or [] for count, own in ranks]
+    has_one_scale = len({tuple(each.factor for each in own) for own in terms if own}) <= 1
+    if has_one_scale and not any(each.is_mean for own in terms for each in own):
+        return rows
+    divisors = [tuple(each.divisor if each.is_mean else 1 / each.factor for each in own) for own in terms]
+    counted = {(count, own) for count, own in zip(rows, divisors, strict=True) if own}
+    firsts = [own[0] if own else 0 for own in divisors]
     if (
-        any(firsts)
-        and all(divisors or not count for count, divisors in ranks)
-        and all(_is_multiple(divisors, most) for _, divisors in counted)
+        all(own or not count for count, own in zip(rows, divisors, strict=True))
+        and any(firsts)
+        and all(_is_multiple(own, max(divisors)) for _, own in counted)
     ):
-        return rows if _is_multiple(firsts, rows) else [each * sum(rows) / sum(firsts) for each in firsts]
-    for count, divisors in counted:
-        for each in set(divisors):  # It is a mean by rows, or the same for any rows, as a penalty is.
-            if not (
-                all(_has(theirs, each * other / count) for other, theirs in counted)
-                or all(_has(theirs, each) for _, theirs in counted)
-            ):
-                raise ValueError(
-                    "this loss has means by different things, such as class weights, tokens and rows, so no "
-                    f"one weight is right for a rank. {_ADVICE}"
-                )
+        if _is_multiple(firsts, rows):
+            return rows
+        if has_one_scale:
+            return [each * sum(rows) / sum(firsts) for each in firsts]
+    # Each term must then be a mean by rows, or the same for any rows, as a penalty is.
+    if not all(
+        all(_has(theirs, each * other / count) for other, theirs in counted)
+        or all(_has(theirs, each) for _, theirs in counted)
+        for count, own in counted
+        for each in set(own)
+    ):
+        raise ValueError(
+            "this loss has no one divisor, since its parts are means by different things, such as class "
+            f"weights, tokens and rows, or each rank multiplies it by a number of its own. {_ADVICE}"
+        )
     return rows
 
 
@@ -125,45 +141,41 @@ def _has(divisors: Sequence[float], wanted: float) -> bool:
     return any(math.isclose(each, wanted, rel_tol=1e-5) for each in divisors)
 
 
-def _divisors_in(loss: torch.Tensor) -> Iterator[float | None]:
-    """For each sum of many numbers, by how much the loss divides it. It passes over other functions."""
-    edges, seen = [(loss.grad_fn, loss.output_nr, 1.0)] * (loss.numel() == 1), set()
+def _terms_in(loss: torch.Tensor) -> Iterator[Term | None]:
+    """It follows the operations on single numbers, and passes over any that is no scaling."""
+    edges, seen = [(loss.grad_fn, loss.output_nr, Term())] * (loss.numel() == 1), set()
     while edges:
         node: Any
-        node, output, divisor = edge = edges.pop()
-        if edge in seen:
+        node, output, term = edge = edges.pop()
+        if edge in seen or node is None or not term.factor:
             continue
         seen.add(edge)
         name, inputs = node.name(), [each for each in node.next_functions if each[0] is not None]
         sizes = [math.prod(each._input_metadata[at].shape) for each, at in inputs]
         is_mean = name.startswith("Mean") or getattr(node, "_saved_reduction", None) == _MEAN
         if name == "_DDPSinkBackward":
-            edges += [(*each, divisor) for each in [node.next_functions[output]] if each[0] is not None]
+            edges.append((*node.next_functions[output], term))
         elif isinstance(node, torch.autograd.function.BackwardCFunction):
             yield None
         elif is_mean and hasattr(node, "_saved_total_weight"):
-            yield divisor * float(node._saved_total_weight)
+            yield term.divided(float(node._saved_total_weight))
         elif is_mean or name.startswith("Sum") or hasattr(node, "_saved_reduction"):
-            divisor *= sizes[0] if is_mean else 1
+            term = term.divided(sizes[0]) if is_mean else term
             if inputs[0][0].name().startswith("Stack") and len(inputs[0][0].next_functions) == sizes[0]:
-                edges.append((*inputs[0], divisor))
+                edges.append((*inputs[0], term))
             else:
-                yield divisor
+                yield term
         elif all(size == 1 for size in sizes):
-            edges += [(*each, divisor * more) for each, more in _through(node) if more != math.inf]
+            edges += [(*each, _scaled(term, node) if len(inputs) == 1 else term) for each in inputs]
 
 
-def _through(node: Any) -> Iterator[tuple[tuple[Any, int], float]]:
-    """Each input of an operation on single numbers, with the constant by which that divides it."""
-    name, inputs = node.name(), node.next_functions
-    is_constant = (
-        name.startswith(("MulBackward", "DivBackward")) and sum(each is not None for each, _ in inputs) == 1
-    )
-    for at, each in enumerate(inputs):
-        if each[0] is None:
-            continue
-        if not is_constant or (at and name.startswith("Div")):
-            yield each, 1
-        else:
-            constant = abs(float(node._saved_self if at else node._saved_other))
-            yield each, constant if name.startswith("Div") else 1 / constant if constant else math.inf
+def _scaled(term: Term, node: Any) -> Term:
+    """For an operation whose other operand, if any, is a constant."""
+    is_first = node.next_functions[0][0] is not None
+    if node.name().startswith("DivBackward") and is_first:
+        return term.divided(abs(float(node._saved_other)))
+    if node.name().startswith("MulBackward"):
+        return term._replace(
+            factor=term.factor * abs(float(node._saved_other if is_first else node._saved_self))
+        )
+    return term
