@@ -14,6 +14,7 @@ from torch._compile import _disable_dynamo
 from drumline.torch.weights import checked
 from drumline.training.member.handle import Gang
 
+OF_TRAINER = "is the trainer's"  # In the metadata of a division that is no part of the user's loss.
 _MEAN = 1  # Of a loss's `reduction`.
 _ADVICE = (
     "Wrap each mean in drumline.torch.mean_by(gang, mean, weight), where `weight` is what this rank has "
@@ -143,9 +144,9 @@ def _has(divisors: Sequence[float], wanted: float) -> bool:
 
 def _terms_in(loss: torch.Tensor) -> Iterator[Term | None]:
     """It follows the operations on single numbers, and passes over any that is no scaling."""
-    edges, seen = [(loss.grad_fn, loss.output_nr, Term())] * (loss.numel() == 1), set()
+    edges: list[Any] = [(loss.grad_fn, loss.output_nr, Term())] * (loss.numel() == 1)
+    seen = set()
     while edges:
-        node: Any
         node, output, term = edge = edges.pop()
         if edge in seen or node is None or not term.factor:
             continue
@@ -172,7 +173,7 @@ def _terms_in(loss: torch.Tensor) -> Iterator[Term | None]:
 def _scaled(term: Term, node: Any) -> Term:
     """For an operation whose other operand, if any, is a constant."""
     is_first = node.next_functions[0][0] is not None
-    if node.name().startswith("DivBackward") and is_first:
+    if node.name().startswith("DivBackward") and is_first and OF_TRAINER not in node.metadata:
         return term.divided(abs(float(node._saved_other)))
     if node.name().startswith("MulBackward"):
         return term._replace(
