@@ -18,7 +18,7 @@ A node tells a wrong token from damage by the digest of the sealed manifest. It 
 
 The upgrade's mark says "in progress", and is sealed. A mark that said "done" could be deleted, and the next upgrade would then seal a stranger's pickle. A writer who deletes every sealed description and token can still make a backup look old, so the manual says to ask why.
 
-Jobs' logs in the backup first kept their Fernet tokens, which are not bound to their paths. New parts are sealed as runs' files are, and a log that is all Fernet tokens still opens, so 0.7.0's need no migration.
+Jobs' logs in the backup first kept their Fernet tokens, which are not bound to their paths. New parts are sealed as runs' files are, and a log that is all Fernet tokens still opens, so one whose token the upgrade lacks is not lost. They are under the backup's key, since [old tokens must open nothing there](bugs/an-old-token-opened-the-backup.md).
 
 ## What it costs
 

@@ -51,7 +51,7 @@ def test_a_night_goes_on_after_a_new_token_and_then_from_the_recovery_key(
     (broken := tmp_path / "broken").mkdir()
     old = make_cluster(nodes=2, slots=2, controllers=controllers, backup=(backup := tmp_path / "backup"))
     assert "ValueError: MADE-UP SECRET" in submit(old, "monday").output
-    old.down(), old.cli("token", "--new"), old.up()
+    old.down(), old.cli("token", "--new"), old.begin_backup(backup, "upgrade"), old.up()
     retry = submit(old, "monday")
     assert "resumes from step" in retry.output and "ValueError: MADE-UP SECRET" in retry.output
     old.down()

@@ -21,8 +21,8 @@ def written(folder, key, token=b"token"):
     return [folder / "jobs" / key / name for name in files]
 
 
-def take(folder, key, *tokens, old_secret=b""):
-    return LogFiles(Folder(str(folder)), *tokens).carry_out(TakeKey("", "new", key, WORK, old_secret))
+def take(folder, key, token, old_secret=b""):
+    return LogFiles(Folder(str(folder)), token).carry_out(TakeKey("", "new", key, WORK, old_secret))
 
 
 @pytest.mark.parametrize("source", ["another key's", "an earlier part", "0.7.0's", "one bit"])
@@ -52,5 +52,6 @@ def test_the_word_that_gives_a_token_up_opens_nothing(tmp_path, monkeypatch):
     monkeypatch.setenv("DRUMLINE_TOKEN", "token")
     monkeypatch.setenv("DRUMLINE_OLD_TOKEN", "lost")
     written(tmp_path, MONDAY, b"lost")
-    assert "is damaged" in take(tmp_path, MONDAY, *encryption.tokens()).problem
+    old_secret = b" ".join(map(log_secret, encryption.old_tokens()))
+    assert "is damaged" in take(tmp_path, MONDAY, b"token", old_secret).problem
     assert ClusterFolder(tmp_path).old_tokens() == []

@@ -13,11 +13,15 @@ from pathlib import Path
 
 import pytest
 
+from drumline.backup.job_logs import LogFiles
 from drumline.backup.layout import CLAIM, Backup
 from drumline.backup.places import Folder
 from drumline.backup.seal import Seal, recovery_key
 from drumline.backup.upgrade import upgrade
 from drumline.errors import DataLostError, Error
+from drumline.launch.folder import ClusterFolder
+from drumline.protocol.job_log_messages import TakeKey, WriteLog, log_secret
+from drumline.system.encryption import unseal
 from tests.formats.kept import on_kept_processor
 
 TOKEN = b"made-up-token-of-release-0.7.0"
@@ -191,8 +195,8 @@ def test_init_begins_no_second_key_beside_what_a_killed_one_left(tmp_path):
     with pytest.raises(KilledError):
         Backup(Dying(tmp_path, 1), [TOKEN]).create(print)
     with pytest.raises(Error, match="another token"):
-        Backup(Folder(str(tmp_path)), [b"another"]).create(print)
-    Backup(Folder(str(tmp_path)), [b"another", TOKEN]).create((shown := []).append)
+        Backup(Folder(str(tmp_path)), [b"another", TOKEN]).create(print)
+    Backup(Folder(str(tmp_path)), [b"another", recovery_key(TOKEN)]).create((shown := []).append)
     assert shown == [recovery_key(TOKEN)]
 
 
@@ -213,7 +217,7 @@ def test_an_upgrade_waits_for_another_in_the_same_folder(tmp_path):
         assert second.is_alive()
 
     folder, shown = unpacked(PLAIN, tmp_path), []
-    second = threading.Thread(target=upgrade, args=[Folder(str(folder)), [b"another", TOKEN], shown.append])
+    second = threading.Thread(target=upgrade, args=[Folder(str(folder)), [TOKEN], shown.append])
     upgrade(Folder(str(folder)), [TOKEN], start_second)
     second.join()
     assert shown == [recovery_key(TOKEN)]
@@ -242,7 +246,6 @@ def test_two_upgrades_at_once_seal_nothing_twice(tmp_path):
     assert contents(folder) == contents(unpacked(SEALED, tmp_path / "sealed"))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a cluster does not remember which key its backup has")
 def test_a_leaked_old_token_does_not_get_the_new_one_from_a_new_backup(tmp_path):
     place, tokens = Folder(str(tmp_path)), [b"new", b"leaked"]
     Backup(place, tokens).create(print)
@@ -253,3 +256,63 @@ def test_a_leaked_old_token_does_not_get_the_new_one_from_a_new_backup(tmp_path)
         (backup := Backup(place, tokens)).checked_listing()
         backup.seal.keep_tokens()
     assert b"new" not in planted.kept_tokens()
+
+
+def log_of(folder, key):
+    (backup := Backup(place := Folder(str(folder)), [key])).listing()
+    found = LogFiles(place, key).carry_out(TakeKey(backup.id(), "new", "a" * 24, "c" * 24))
+    return found.problem or found.records
+
+
+def with_a_log(folder, key):
+    logs, order = LogFiles(Folder(str(folder)), key), (contents(folder)[0], "old", "a" * 24, "c" * 24)
+    logs.carry_out(TakeKey(*order))
+    logs.carry_out(WriteLog(*order, 1, 0, "", {}, {"step": b"begun"}))
+    return folder
+
+
+def test_a_new_token_gives_the_backup_a_new_key_though_the_upgrade_is_killed_at_any_point(tmp_path):
+    expected, tokens, key = contents(unpacked(SEALED, tmp_path)), [b"new", TOKEN], recovery_key(b"new")
+    for last in itertools.count():
+        folder, shown = with_a_log(unpacked(SEALED, tmp_path / str(last)), recovery_key(TOKEN)), []
+        with contextlib.suppress(KilledError):
+            upgrade(Dying(folder, last), tokens, shown.append)
+            break
+        with pytest.raises(Error, match="backup upgrade"):
+            Backup(Folder(str(folder)), tokens).checked_listing()
+        upgrade(Folder(str(folder)), tokens, shown.append)
+        assert (contents(folder, key), log_of(folder, key)) == (expected, {"step": b"begun"})
+    assert last > 9 and shown == [key]
+    (backup := Backup(Folder(str(folder)), [key])).listing()
+    assert sorted(backup.seal.kept_tokens()) == sorted(tokens)
+    for path, data in files_in(folder).items():
+        old_keys = recovery_key(TOKEN), log_secret(recovery_key(TOKEN))
+        assert unseal(data.ljust(32), old_keys, str(path.relative_to(folder))) is None
+
+
+def test_an_upgrade_that_was_killed_goes_on_under_a_new_token(tmp_path):
+    with pytest.raises(KilledError):
+        upgrade(Dying(folder := unpacked(PLAIN, tmp_path), 5), [TOKEN], print)
+    upgrade(Folder(str(folder)), [b"new", TOKEN], print)
+    assert contents(folder, b"new") == contents(unpacked(SEALED, tmp_path / "sealed"))
+
+
+def test_a_change_of_token_puts_an_unlocked_key_out_of_use_until_the_upgrade(tmp_path):
+    expected, home = contents(folder := unpacked(SEALED, tmp_path)), ClusterFolder(tmp_path)
+    home.ensure_token(), home.keep_old_tokens([recovery_key(TOKEN)]), home.replace_token("")
+    tokens = [home.read_token().encode(), *home.old_tokens()]
+    with pytest.raises(Error, match="backup upgrade"):
+        Backup(Folder(str(folder)), tokens).checked_listing()
+    upgrade(Folder(str(folder)), tokens, print)
+    assert contents(folder, tokens[0]) == expected
+
+
+def test_a_log_under_an_old_token_is_not_believed_and_no_later_upgrade_seals_it(tmp_path):
+    upgrade(Folder(str(folder := unpacked(SEALED, tmp_path))), [b"new", TOKEN], print)
+    for leaked in TOKEN, recovery_key(TOKEN):
+        shutil.rmtree(folder / "jobs", ignore_errors=True)
+        shutil.copytree(
+            with_a_log(unpacked(SEALED, tmp_path / leaked.hex()), leaked) / "jobs", folder / "jobs"
+        )
+        upgrade(Folder(str(folder)), [b"new", TOKEN], print)
+        assert "is damaged" in log_of(folder, recovery_key(b"new"))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import TypeVar, TypeVarTuple
 
 import msgspec
@@ -60,13 +60,19 @@ class Agent:
             await asyncio.sleep(RETRY_S)
 
     async def _serve_logs(self, leader: Connection, place: Place) -> None:
-        backup, logs = Backup(place, self._tokens), LogFiles(place, *self._tokens)
+        backup = Backup(place, self._tokens)
+
+        @cache
+        def logs_of(backup_id: str) -> LogFiles:
+            backup.check_id(backup_id)
+            backup.seal.find_key()
+            return LogFiles(place, backup.seal.require_key())
 
         def carry_out(order: LogOrder) -> LogOutcome:
             if isinstance(order, WriteLog) and not order.files and backup.id() == order.backup_id:
                 backup.seal.find_key()
                 backup.seal.keep_tokens()
-            return logs.carry_out(order)
+            return logs_of(order.backup_id).carry_out(order)
 
         while True:
             order = await leader.call(messages.NextLogOrder())

@@ -12,7 +12,6 @@ from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
 from drumline.backup.series import SeriesFiles
 from drumline.control.machine.schema import CallRecord
-from drumline.errors import Error
 from drumline.protocol.job_log_messages import (
     ABANDONED,
     CheckKey,
@@ -38,24 +37,19 @@ class LogFiles:
     So whatever a writer is told is in the log, the key's next taker finds.
     """
 
-    def __init__(self, place: Place, *tokens: bytes) -> None:
-        self._place, self._backup = place, Backup(place, tokens)
-        self._secrets = list(map(log_secret, tokens))
-        self._series = SeriesFiles(place, self._secrets)
+    def __init__(self, place: Place, recovery_key: bytes) -> None:
+        self._place, self._backup, self._secret = place, Backup(place), log_secret(recovery_key)
+        self._series = SeriesFiles(place, self._secret)
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
-        self._check_id(order)  # Or it would write below a mount that has gone.
+        self._backup.check_id(order.backup_id)  # Or it would write below a mount that has gone.
         if isinstance(order, CheckKey):
             newest = max(self._files(order), default=None)
             is_lost = newest.cluster != order.cluster if newest else self._finished(order)
             return KeyLost() if is_lost else KeyKept()
         outcome = self._take(order) if isinstance(order, TakeKey) else self._write(order)
-        self._check_id(order)
+        self._backup.check_id(order.backup_id)
         return outcome
-
-    def _check_id(self, order: LogOrder) -> None:
-        if self._backup.id() != order.backup_id:
-            raise Error(f"{self._place.url} no longer holds the backup. If its disk is not mounted, mount it")
 
     def _take(self, order: TakeKey) -> KeyFound:
         found = self._find(order)
@@ -99,14 +93,14 @@ class LogFiles:
             except InvalidToken:
                 found.problem = (
                     f"its log in {self._place.url}/jobs/{order.key} is damaged, or is sealed with another "
-                    f"token. Run `drumline backup unlock` again, or give it with --env {OLD_TOKEN_VARIABLE}"
+                    f"token. Give that token with --env {OLD_TOKEN_VARIABLE}"
                 )
         return found
 
     def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
         parts = {(path := file.path(order.key)): self._place.read(path) for file in chain}
         records: dict[str, bytes | None] = {}
-        for opened in _opened(parts, [*self._secrets, *old_secret.split()]):
+        for opened in _opened(parts, [self._secret, *old_secret.split()]):
             records |= msgspec.msgpack.decode(opened, type=dict[str, bytes | None])
         return {name: record for name, record in records.items() if record is not None}
 
@@ -145,7 +139,7 @@ class LogFiles:
         return bool(_calls_in(names) - _calls_in(order.changes))
 
     def _add(self, order: WriteLog, file: LogFile, changes: dict[str, bytes | None]) -> dict[str, int]:
-        sealed = encryption.seal(msgspec.msgpack.encode(changes), self._secrets[0], file.path(order.key))
+        sealed = encryption.seal(msgspec.msgpack.encode(changes), self._secret, file.path(order.key))
         self._place.write(file.path(order.key), sealed)
         return {file.name: len(sealed)}
 

@@ -161,6 +161,10 @@ class Backup:
     def id(self) -> str:
         return min(self._ids(), default="") or self.listing().id
 
+    def check_id(self, id: str) -> None:
+        if self.id() != id:
+            raise Error(f"{self._place.url} no longer holds the backup. If its disk is not mounted, mount it")
+
     def _ids(self) -> list[str]:
         return list(filter(_ID.fullmatch, self._place.sizes("id")))
 

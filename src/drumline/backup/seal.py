@@ -7,9 +7,9 @@ from collections.abc import Callable, Sequence
 from drumline.backup.places import Place
 from drumline.errors import Error
 from drumline.system import encryption
+from drumline.system.encryption import RECOVERY_KEY, RETIRED
 
 RECOVERY_VARIABLE = "DRUMLINE_RECOVERY_KEY"
-RECOVERY_KEY = re.compile(rb"recovery-[0-9a-f]{64}")
 UPGRADING = "seal/upgrading"
 FORMAT_MARK = "clusters/0-sealed.v2"  # Earlier releases take it for a claim, and so refuse the backup.
 _TOKEN = re.compile(r"token-[0-9a-f]{24}")
@@ -18,8 +18,8 @@ _DESCRIPTION = re.compile(r"[^/]+/run-\d+")
 
 def recovery_key(token: bytes) -> bytes:
     """Of a backup that is begun under this token. Among old tokens, a recovery key stands for itself."""
-    if RECOVERY_KEY.fullmatch(token):
-        return token
+    if RECOVERY_KEY.fullmatch(key := token.removeprefix(RETIRED)):
+        return key
     return b"recovery-" + encryption.derive(token, b"backup").hex().encode()
 
 
@@ -28,11 +28,17 @@ def _name_of(token: bytes, key: bytes) -> str:
 
 
 class Seal:
-    """A cluster seals only under a key that it finds in use, since the owner has been shown that one."""
+    """A cluster seals only under a key that it finds in use, since the owner has been shown that one.
+
+    An old token may have leaked, so only the present one's key counts, and those that were given to unlock.
+    """
 
     def __init__(self, place: Place, tokens: Sequence[bytes]) -> None:
-        self._place, self._keys = place, list(dict.fromkeys(map(recovery_key, tokens)))
-        self._tokens = [token for token in tokens if not RECOVERY_KEY.fullmatch(token)]
+        self._place, self._keys = (
+            place,
+            [*map(recovery_key, tokens[:1]), *filter(RECOVERY_KEY.fullmatch, tokens)],
+        )
+        self._tokens = [token for token in tokens if not RECOVERY_KEY.fullmatch(token.removeprefix(RETIRED))]
         self.key: bytes | None = None
         self._names: dict[str, int] = {}  # In `seal/`, when the key was found.
 
@@ -82,8 +88,9 @@ class Seal:
             return self.key
         if self.is_begun:
             raise Error(
-                f"{url} is sealed under another token. Stop this cluster, and give it the backup's "
-                f"recovery key with `drumline backup unlock {url}`"
+                f"{url} is sealed under another token. Stop this cluster. If you have changed its token, run "
+                f"`drumline backup upgrade {url}`. Otherwise give it the backup's recovery key with "
+                f"`drumline backup unlock {url}`"
             )
         raise Error(f"{url} is not sealed. If 0.7.0 or earlier wrote it, run `drumline backup upgrade {url}`")
 
@@ -110,6 +117,13 @@ class Seal:
             name = _name_of(token, key)
             if name not in names or self.read(f"seal/{name}") != token:
                 self.write(f"seal/{name}", token)
+
+    def take_over_tokens(self, old_keys: Sequence[bytes]) -> None:
+        """Those that were kept under the backup's earlier keys."""
+        for name in filter(_TOKEN.fullmatch, self._place.sizes("seal")):
+            if token := encryption.unseal(self._place.read(path := f"seal/{name}"), old_keys, path):
+                self.write(f"seal/{_name_of(token, self.require_key())}", token)
+                self._place.delete(path)
 
     def mend(self) -> None:
         """A purge by age takes the first token before any run. A cluster that may only read leaves it."""

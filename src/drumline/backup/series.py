@@ -13,8 +13,8 @@ _ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
 class SeriesFiles:
     """A key's entry is written before its job does anything, and counts until the key is closed."""
 
-    def __init__(self, place: Place, secrets: list[bytes]) -> None:
-        self._place, self._secrets = place, secrets
+    def __init__(self, place: Place, secret: bytes) -> None:
+        self._place, self._secret = place, secret
 
     def open_keys(self, series: str) -> dict[str, str]:
         """Each one's file, oldest first."""
@@ -25,8 +25,8 @@ class SeriesFiles:
         return entries
 
     def name_in(self, path: str) -> str:
-        """Only the name is lost with the token. The key can still be given."""
-        return (encryption.unseal(self._place.read(path), self._secrets, path) or b"KEY").decode()
+        """Only the name is lost if the file is damaged. The key can still be given."""
+        return (encryption.unseal(self._place.read(path), [self._secret], path) or b"KEY").decode()
 
     def join(self, place: SeriesPlace, key: str) -> None:
         entries = self._entries(place.series)
@@ -35,7 +35,7 @@ class SeriesFiles:
                 (int(path.rpartition("/")[2].partition("-")[0]) for path in entries.values()), default=0
             )
             path = f"series/{place.series}/{last + 1}-{key}"
-            self._place.write(path, encryption.seal(place.name.encode(), self._secrets[0], path))
+            self._place.write(path, encryption.seal(place.name.encode(), self._secret, path))
 
     def _entries(self, series: str) -> dict[str, str]:
         found = filter(None, map(_ENTRY.fullmatch, self._place.sizes(f"series/{series}")))

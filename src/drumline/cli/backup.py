@@ -11,12 +11,13 @@ from typer import Argument
 from drumline.backup import upgrade as upgrading
 from drumline.backup.layout import Backup
 from drumline.backup.places import Place, place_at
-from drumline.backup.seal import RECOVERY_KEY, RECOVERY_VARIABLE, Seal
+from drumline.backup.seal import RECOVERY_VARIABLE, Seal
 from drumline.cli.common import Dir, ask
 from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.protocol.backup_messages import SyncBackup
+from drumline.system.encryption import RECOVERY_KEY
 
 Where = Annotated[str, Argument(metavar="FOLDER_OR_S3_URL")]
 
@@ -30,7 +31,7 @@ def init(place: Where, dir: Dir = None) -> None:
 
 
 def upgrade(place: Where, dir: Dir = None) -> None:
-    """Seal a backup of 0.7.0 or earlier, and print its recovery key. Its clusters must be stopped."""
+    """Seal a backup of 0.7.0 or of an old token, and print its recovery key. Stop its clusters first."""
     folder = ClusterFolder(dir)
     if not (given_token() or folder.token_file.exists()):
         raise LaunchError(

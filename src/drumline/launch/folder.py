@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from drumline.launch.failures import LaunchError
 from drumline.system.durable import Versioned, make_folder, replace_file
-from drumline.system.encryption import KEPT_TOKEN_VARIABLE, old_tokens, tokens_in
+from drumline.system.encryption import KEPT_TOKEN_VARIABLE, RECOVERY_KEY, RETIRED, old_tokens, tokens_in
 
 FORMAT_VERSION = 1
 DEFAULT_DIR = "~/.drumline"
@@ -113,12 +113,15 @@ class ClusterFolder:
     def replace_token(self, prefix: str) -> None:
         """The old one is kept first, so that no kill loses it."""
         if self.token_file.exists():
-            self.keep_old_tokens([self.read_token().encode()])
+            kept = (RETIRED + each if RECOVERY_KEY.fullmatch(each) else each for each in self.old_tokens())
+            self._write_old_tokens([self.read_token().encode(), *kept])
         replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
 
     def keep_old_tokens(self, tokens: Iterable[bytes]) -> None:
-        lines = dict.fromkeys([*tokens, *self.old_tokens()])
-        replace_file(self.old_tokens_file, b"".join(line + b"\n" for line in lines))
+        self._write_old_tokens([*tokens, *self.old_tokens()])
+
+    def _write_old_tokens(self, tokens: list[bytes]) -> None:
+        replace_file(self.old_tokens_file, b"".join(line + b"\n" for line in dict.fromkeys(tokens)))
 
     def read_shape(self) -> Shape | None:
         if not self.shape_file.exists():

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import hmac
 import os
+import re
 import tempfile
 import weakref
 from collections.abc import Iterable, Iterator
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 # Each has earlier tokens, one on a line. Users set the first, and launchers the second from `old-tokens`.
 OLD_TOKEN_VARIABLE, KEPT_TOKEN_VARIABLE = "DRUMLINE_OLD_TOKEN", "DRUMLINE_KEPT_TOKEN"
 GIVEN_UP = "lost"  # In place of an old token. Everyone knows this word, so it must open nothing.
+RECOVERY_KEY = re.compile(rb"recovery-[0-9a-f]{64}")  # A backup's. It is kept among the old tokens.
+RETIRED = b"old-"  # Before a recovery key that a change of token has put out of use.
 GIVE_OLD_TOKEN = f"Put that token in ${OLD_TOKEN_VARIABLE}, or in `old-tokens` in the cluster's folder"
 _SALT_BYTES, _NONCE_BYTES, _TAG_BYTES = 16, 12, 16
 SEAL_BYTES = _SALT_BYTES + _TAG_BYTES  # What `seal` adds.
