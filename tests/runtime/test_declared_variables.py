@@ -361,13 +361,41 @@ def test_only_the_globals_that_the_compiler_added_are_passed_over(shared_cluster
     assert run(shared_cluster, program, m=module) == ["2 2 True", "[[2]]", "2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python raises NameError for a withheld global")
-def test_a_module_that_catches_name_error_does_not_hide_the_refusal(shared_cluster):
-    module = (
-        "def load():\n global RATE\n RATE = 2\ndef rate():\n try: return RATE\n except NameError: return 1"
-    )
-    program = f"{ATTEMPT}\n    import m\n    m.load()\n    print(on_a_worker(m.rate))"
-    assert run(shared_cluster, program, m=module) != ["1"]
+CATCHING = """
+class Config: rate = 1
+def load():
+    global RATE
+    RATE = Config.rate = 2
+def set_and_get():
+    global RATE
+    RATE = 3
+    return RATE
+def rate():
+    try: return {}
+    except {}: return 1
+"""
+
+
+@pytest.mark.parametrize(
+    ("use", "caught"),
+    [
+        ("RATE", "NameError"),
+        ("RATE", "BaseException"),
+        ("Config.rate", "Exception"),
+        ("__import__('m').RATE", "Exception"),
+    ],
+)
+def test_a_module_that_catches_the_refusal_does_not_hide_it(shared_cluster, use, caught):
+    program = f"""{ATTEMPT}
+    import m
+    m.load()
+    print(on_a_worker(m.rate))
+    print(attempt(lambda: dl.range(1).map_batches(lambda frame: frame * m.rate()).collect().item()))
+    print(attempt(lambda: dl.train(lambda gang: m.rate(), workers=1).values))
+    print(on_a_worker(m.set_and_get))
+    """
+    *refusals, assigned = run(shared_cluster, program, m=CATCHING.format(use, caught))
+    assert ["is not declared" in each for each in refusals] == [True] * 3 and assigned == "3"
 
 
 def test_one_line_declares_all_the_globals_that_a_function_assigns():

@@ -12,7 +12,6 @@ import drumline
 from drumline.errors import Error, TaskError
 from drumline.protocol.error_text import headline
 from drumline.rpc.failure import Failure
-from drumline.runtime.variables.withholding import advice_on
 
 MAX_SUMMARY_CHARACTERS = 200
 _PACKAGE = os.path.dirname(drumline.__file__) + os.sep
@@ -54,7 +53,7 @@ def task_error(error: BaseException, where: str) -> TaskError:
     """Describe an exception of user code, such as `where="rank 3"`. One that is already described stays."""
     if isinstance(error, TaskError):
         return error
-    return TaskError(f"{where} failed:\n\n{user_traceback(error)}{advice_on(error)}")
+    return TaskError(f"{where} failed:\n\n{user_traceback(error)}")
 
 
 def user_traceback(error: BaseException) -> str:

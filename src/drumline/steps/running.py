@@ -19,6 +19,7 @@ from drumline.runtime.code import stored
 from drumline.runtime.code.serialization import naming_classes
 from drumline.runtime.context import is_submitted
 from drumline.runtime.replay import effects
+from drumline.runtime.variables import withholding
 from drumline.steps import declaring, definitions, later
 from drumline.steps.declaring import ALL_RESULTS, Step
 from drumline.steps.shared_values import telling_changes
@@ -98,6 +99,7 @@ def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]])
     later.begin_step()
     with telling_changes(step.fn, tell), _refusing_effects(name if step.is_repeatable else ""):
         returned = step.fn(**arguments)
+    withholding.repeat_refusal()
     if any(each is not returned for each in declaring.stops):
         raise Error(f"step {name!r} has called dl.stop, and must return that")
     return returned

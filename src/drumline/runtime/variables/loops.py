@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
+from drumline.runtime.variables import withholding
 from drumline.runtime.variables.capturing import Place, capturer, has_identity
 from drumline.runtime.variables.declarations import PER_PROCESS, SENT, home_of, is_sent, line_for
 from drumline.runtime.variables.own import is_generator
@@ -48,6 +49,7 @@ class LoopVariables:
         self._modules = {*capturer.modules, "__main__"}
 
     def refuse_undeclared(self, tracked: Iterable[object]) -> None:
+        withholding.repeat_refusal()
         found = list(self._found())
         declared = {id(each.value) for each in found if each.is_sent and has_identity(each.value)}
         declared.update(map(id, tracked))

@@ -1,15 +1,16 @@
 """Makes each use of an undeclared variable raise on a worker, with the line that declares it.
 
 A stand-in alone would pass `is None`. So a module's variable is removed, a class's raises when it is
-looked up, and a function that holds one raises when it is called.
+looked up, and a function that holds one raises when it is called. The user's code may catch that, so
+the call then fails at its end.
 """
 
 import builtins
 import contextlib
+import dis
 import sys
-import traceback
 from collections.abc import Iterator, Mapping
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 
 from drumline.errors import PicklingError
@@ -19,10 +20,56 @@ from drumline.runtime.variables.own import Unsent
 from drumline.runtime.variables.places import ABSENT, Path, put
 from drumline.runtime.variables.recording import OwnModule
 
+_READS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS", "DELETE_GLOBAL"
+refusals: list[str] = []  # That the user's code has met in the present call.
+
+
+def refuse(message: str, frame: FrameType | None = None) -> NoReturn:
+    """`frame` has made the use. A library's may only be looking at all there is."""
+    if not refusals and (frame is None or is_users(frame.f_globals.get("__name__"))):
+        refusals.append(message)
+    raise PicklingError(message)
+
+
+def repeat_refusal() -> None:
+    if refusals:
+        raise PicklingError(refusals[0])
+
 
 class Withheld(Unsent):
-    def __get__(self, instance: object, owner: type | None = None) -> NoReturn:
-        self._refuse()
+    __get__ = Unsent._refuse
+
+    def _raise(self, user: FrameType) -> NoReturn:
+        refuse(self._why, user)
+
+
+class _Trap(str):
+    """A key that collides with a removed global's name. Nothing else is told when Python looks for that."""
+
+    name: str
+    message: str
+    namespace: dict[str, Any]
+
+    @classmethod
+    def of(cls, name: str, message: str, namespace: dict[str, Any]) -> "_Trap":
+        trap = cls(f"__withheld_{name}__")
+        trap.name, trap.message, trap.namespace = name, message, namespace
+        return trap
+
+    def __hash__(self) -> int:
+        return hash(self.name)
+
+    def __eq__(self, other: object) -> bool:
+        frame = sys._getframe(1)
+        is_read = (
+            frame.f_globals is self.namespace and dis.opname[frame.f_code.co_code[frame.f_lasti]] in _READS
+        )
+        if is_read and type(other) is str and other == self.name and other not in self.namespace:
+            refuse(self.message)
+        return other is self
+
+    def __reduce__(self) -> tuple[type, tuple[str]]:
+        return str, (str(self),)
 
 
 class _Swap(NamedTuple):
@@ -50,7 +97,7 @@ class _PartialModule(OwnModule):
 
     def __getattr__(self, name: str) -> Any:
         if message := messages.get(self.__name__, {}).get((name,)):
-            raise PicklingError(message)
+            refuse(message, sys._getframe(1))
         return super().__getattribute__(name)
 
     def __dir__(self) -> list[str]:
@@ -61,7 +108,7 @@ class _PartialModule(OwnModule):
         namespace: dict[str, Any] = vars(ModuleType)["__dict__"].__get__(self)
         missing = [name for name in _removed(self.__name__) if name not in namespace]
         if missing and is_users(sys._getframe(1).f_globals.get("__name__")):
-            raise PicklingError(messages[self.__name__][missing[0],])
+            refuse(messages[self.__name__][missing[0],])
         return namespace
 
 
@@ -88,6 +135,7 @@ def withhold(module: ModuleType, holders: Mapping[Path, Any]) -> None:
             swap(holder, "__code__", _refusing(holder.__code__, text))
         if holder is module and path[0] not in vars(builtins):
             swap(module, path[0], ABSENT)
+            swap(module, _Trap.of(path[0], text, namespace), None)
         elif type(holder) is not FunctionType or path[-1] in vars(holder):
             swap(holder, path[-1], Withheld(text))
     if removed := _removed(name):
@@ -129,27 +177,13 @@ def stand_in(module: str, path: Path) -> Withheld | None:
     return Withheld(message) if message else None
 
 
-def advice_on(error: BaseException | None) -> str:
-    """Python reports the use of a removed global as a `NameError`."""
-    seen = set()
-    while error is not None and id(error) not in seen:
-        seen.add(id(error))
-        if isinstance(error, NameError) and (frames := list(traceback.walk_tb(error.__traceback__))):
-            module = frames[-1][0].f_globals.get("__name__", "")
-            if message := messages.get(module, {}).get((str(error.name),)):
-                return f"\n{message}"
-        error = error.__cause__ or error.__context__
-    return ""
-
-
 def _refusing(code: CodeType, message: str) -> CodeType:
     """A function only takes code that has as many cells as its own."""
     cells = ", ".join(code.co_freevars)
     source = (
         f"def outer({cells}):\n"
         "    def refuse(*_arguments, **_keywords):\n"
-        "        from drumline.errors import PicklingError\n"
-        f"        raise PicklingError({message!r})\n"
+        f"        __import__({__name__!r}, fromlist=['refuse']).refuse({message!r})\n"
         f"        return [{cells}]\n"
         "    return refuse"
     )
