@@ -29,7 +29,7 @@ def work(rows: dict) -> np.ndarray:
 
 
 def fit(gang: dl.Gang) -> dict:
-    sharing, slow, found = gang._steps.pieces, pieces.SLOW, {}
+    sharing, slow, found = gang._parts.pieces, pieces.SLOW, {}
     for epoch in gang.epochs(len(TURNS)):
         (fault, way), ends = TURNS[epoch.index], []
         os.environ["SLOWNESS"] = str(SLOWNESS if fault == "a slow member" and gang.rank == 3 else 1)

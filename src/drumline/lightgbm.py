@@ -173,7 +173,7 @@ class _LightGBMTrainer:
         first_round = saved.first_round if rounds_done else model.current_iteration() if model else 0
         for step in repeated:
             self._update(first_round + step, objective)
-        steps = self._gang._steps
+        steps = self._gang.adapter
         if repeated and steps.is_resumed and (is_edited or not steps.is_resized):
             steps.guarded(self._check_regrown, saved.model)
         return first_round

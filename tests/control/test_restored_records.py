@@ -21,7 +21,7 @@ TRAIN = """
         for epoch in gang.epochs(int(sys.argv[1])):
             for batch in epoch.batches(5):
                 weights += gang.all_reduce(np.ones(1))
-        return gang._steps._start.step
+        return gang._state.start.step
 
     print(dl.train(fit, dl.range(100), workers=2, name="m", resume=sys.argv[1] != "1").values[0])
 """

@@ -37,7 +37,7 @@ def state_of(step, weights, velocity, eaten, lineage, last):
 
 def saved_state(gang):
     """What the loop is about to get back."""
-    saved, blobs = gang._tracker._saved, gang._tracker._blobs
+    saved, blobs = gang.adapter.tracker._saved, gang.adapter.tracker._blobs
     return saved and {name: unpack(packed, blobs) for name, packed in saved.tracked.items()}
 
 
@@ -57,7 +57,7 @@ class Start:
 def fit(gang, job, folder, epochs, holds, attempt_id=None, model_for=None):
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     # A user could not see the generation's random key, which a rank's copies share, or the saved state.
-    secret, is_copy = gang._group._listener.key, gang._steps._replicating.handed is not None
+    secret, is_copy = gang._group._listener.key, gang._parts.replicating.handed is not None
     recorder, token = (
         Recorder(folder, "member"),
         1 + xxhash.xxh32_intdigest(secret, rank) % (EXACT_IN_FLOAT32 - 1),

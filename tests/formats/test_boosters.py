@@ -45,9 +45,10 @@ def gang_of_one(tracker, step, snapshots):
         step=step,
         report=lambda **_: None,
         all_reduce=lambda array: array,
-        _tracker=tracker,
-        _steps=SimpleNamespace(
-            track_booster=lambda objects: tracker.track(objects, at_once=True),
+        adapter=SimpleNamespace(
+            tracker=tracker,
+            calls=None,
+            track_at_once=lambda objects: tracker.track(objects, at_once=True),
             rounds=lambda count, _, __, top, terms: rounds(tracker, step, snapshots, count, top),
         ),
     )
@@ -106,9 +107,16 @@ def test_the_metrics_that_combine_their_parts_are_remembered():
     saved = Saved.read(unpack(*msgspec.msgpack.decode(data, type=form)), "lightgbm")
 
     # On its own rows, this metric has the value 1. It must not be tried on all rows, which this share lacks.
-    gang = StandIn(rank=0, size=2, all_gather=lambda own: [own, own], _steps=StandIn(collective=lambda: 1))
+    gang = StandIn(
+        rank=0,
+        size=2,
+        all_gather=lambda own: [own, own],
+        adapter=StandIn(calls=StandIn(collective=lambda: 1)),
+    )
     share = Share("held", [1, 1], np.zeros(1), None, 1.0, whole=None)
-    found = OwnMetrics(gang, saved).results(lambda *_: ("own", gang._steps.collective()), share, index=1)
+    found = OwnMetrics(gang, saved).results(
+        lambda *_: ("own", gang.adapter.calls.collective()), share, index=1
+    )
     assert (found, saved.combining_metrics) == ([("own", 1.0)], ["held-1"])
 
 

@@ -26,7 +26,7 @@ PROGRAM = """
                 total += gang.all_reduce(np.ones(1))
                 if command == "stall" and gang.step >= 6:
                     time.sleep(600)
-        return gang._steps._start.step
+        return gang._state.start.step
 
     print(dl.connect(**json.loads(size)).dir)
     if command == "idle":

@@ -80,7 +80,7 @@ def fit(gang):
             np.save(out / f"{gang.step}.npy", gang.step)
             dl.range(3).write_parquet(out / f"scores/day={gang.step}")
             wait_for_loss(gang)
-    return gang._steps._start.step
+    return gang._state.start.step
 
 @step
 def run():

@@ -26,7 +26,7 @@ def crash_once_saved(gang, name, step, at=None):
 
 def began_at(gang):
     """The step that this generation went on from. A copy of `gang.step` would get its first value back."""
-    return gang._steps._start.step
+    return gang._state.start.step
 
 
 def naming_edits(train, changed=()):

@@ -44,7 +44,7 @@ def summing(factor=1):
             for batch in epoch.batches(10):
                 wait_for_loss(gang)
                 total += factor * batch["id"].sum()
-        return gang._steps._start.step, total.item()
+        return gang._state.start.step, total.item()
     return fit
 
 def train_and_lose_program(rows, fit=None, before_loss=lambda: None, **options):

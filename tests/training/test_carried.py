@@ -195,7 +195,7 @@ def test_constants_and_writers_are_not_stored(connected):
                     with lock:
                         total += (table[gang.step] < 1) * words["2"][0]
                     print(total, file=log)
-        state, blobs = gang._tracker.capture(None)
+        state, blobs = gang.adapter.tracker.capture(None)
         return total, sum(map(len, blobs.values())), state.carried.unsaved
 
     result = train(fit, "constants")

@@ -72,7 +72,7 @@ def test_it_comes_back_after_each_restart(read):
 
 def test_a_resume_of_the_same_program_keeps_it():
     def at_step(gang):
-        if gang.step == 9 and not gang._steps.is_resumed:  # The snapshot of step 8 has waited for step 4's.
+        if gang.step == 9 and not gang.adapter.is_resumed:  # The snapshot of step 8 has waited for step 4's.
             raise SystemError("interrupted")
 
     def fit(gang):
@@ -294,7 +294,7 @@ def test_a_profiler_round_the_loop_does_not_stop_checkpoints():
             for epoch in gang.epochs(1):
                 for _ in epoch.batches(10):
                     crash_once_saved(gang, "profiled", 4)
-        return gang._steps._start.step, bool(profile.getstats())
+        return gang._state.start.step, bool(profile.getstats())
 
     assert train(fit, "profiled", step_timeout=60, max_restarts=1).values[0] == (4, True)
 

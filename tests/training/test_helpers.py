@@ -344,7 +344,7 @@ def rows():
 
 def let_helpers_go_first(gang):
     """Returns a function that says how often they were started."""
-    pieces, member = gang._steps.pieces, os.getpid()
+    pieces, member = gang._parts.pieces, os.getpid()
     compute = pieces._compute_own
 
     def late(*arguments):

@@ -56,7 +56,7 @@ PROGRAM = """
                     while not os.path.exists(gate[0]):
                         time.sleep(0.02)
                 use(batch)
-                prepared += gang._steps.loaders["data"]._batches._prepared is not None
+                prepared += gang._parts.rows.loaders["data"]._batches._prepared is not None
                 if gang.step % 17 == 3:
                     validate(most=gang.step % 3)
                     state[3] += sum(gang.all_gather(digest(batch))) / gang.broadcast(gang.rank + 1, root=5)

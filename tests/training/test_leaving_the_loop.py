@@ -124,7 +124,7 @@ def test_closing_the_epochs_ends_a_loop_that_took_them_by_next():
         for _ in next(epochs).batches(5):
             pass
         epochs.close()
-        return gang._steps._stage
+        return gang._state.stage
 
     assert train(fit).values[0] == "left"
 
@@ -133,14 +133,14 @@ def test_a_loop_whose_end_could_go_unnoticed_gets_no_second_copy():
     def held(gang):
         pairs = enumerate(gang.epochs(2))
         for _ in pairs:
-            found = gang._steps._replicating._obstacle()
+            found = gang._parts.replicating._obstacle()
             break
         return found
 
     def plain(gang):
         epochs = gang.epochs(2)
         for _ in enumerate(epochs):
-            found = gang._steps._replicating._obstacle()
+            found = gang._parts.replicating._obstacle()
             break
         return found
 

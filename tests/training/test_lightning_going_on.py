@@ -191,7 +191,7 @@ def test_more_steps_within_an_epoch_give_the_bits_of_one_accumulating_run():
 
     def fit(gang, steps):
         Trainer(gang, batch_size=3, max_steps=steps, accumulate_grad_batches=2).fit(model := line())
-        return model.slope.item(), gang._tracker.gradient_weights.state()[0]
+        return model.slope.item(), gang.adapter.tracker.gradient_weights.state()[0]
 
     assert train(lambda gang: fit(gang, 1), name="raised").values[0][1] is None
     resumed = train(lambda gang: fit(gang, 7), name="raised", resume=True)

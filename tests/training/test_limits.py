@@ -240,8 +240,8 @@ def test_a_restart_near_an_epochs_end_leaves_the_next_epoch_its_checkpoints():
             for _ in epoch.batches(5):
                 crash_once_saved(gang, "near the end", 9)
                 if gang.generation:  # Then no snapshot is due within so short a time as that epoch's rest.
-                    gang._steps._snapshots.every_steps, gang._steps._snapshots.start_cost_s = None, 60
-            is_kept.append(gang._steps._snapshots.start is not None)
+                    gang._parts.snapshots.every_steps, gang._parts.snapshots.start_cost_s = None, 60
+            is_kept.append(gang._parts.snapshots.start is not None)
         return is_kept
 
     assert train(fit, name="near the end", checkpoint_every=9).values[0] == [True, True]

@@ -24,7 +24,7 @@ def test_a_checkpoint_in_mid_epoch_has_the_weights_that_a_helper_will_return(kee
 
     def train_epoch(gang, epoch, w):
         for _ in epoch.batches(5):
-            if gang._steps.step < 17 and not gang._steps.is_resumed:
+            if gang._state.step < 17 and not gang.adapter.is_resumed:
                 crash_once_saved(gang, name, 16)
             w = w + 1
         return w

@@ -116,7 +116,7 @@ def test_a_node_computes_a_late_members_pieces_and_the_gang_gets_the_sum(connect
         is_late = False
         for epoch in gang.epochs(1):
             for batch in epoch.batches(10):
-                done, pieces = tmp_path / str(gang.step), gang._steps.pieces
+                done, pieces = tmp_path / str(gang.step), gang._parts.pieces
                 # Its rows are shelved as it takes the batch, and its neighbour waits for that.
                 shelved = gang.step == 20 and gang.all_gather(pieces.expects_batch)
                 while shelved and gang.rank == gang._group.team[1] and not done.exists():

@@ -114,7 +114,7 @@ def train_differing_for_one_call(where, folder, late):
                 )
                 extra.update({where: own}) if gang.step == 6 else extra.clear()
                 gang.barrier()  # Every batch has been shelved.
-                is_shared = gang.step == 6 and not gang._steps.pieces.keeps_own
+                is_shared = gang.step == 6 and not gang._parts.pieces.keeps_own
                 if all(gang.all_gather(is_shared)) and gang.rank == gang._group.team[late]:
                     while not os.path.exists(f"{folder}/{batch['id'][0]}"):
                         time.sleep(0.01)
@@ -172,7 +172,7 @@ def test_an_ordinary_model_goes_on_sharing_its_pieces(library):
                 shared_backward(gang, model, loss, batch, 5) if library == "torch" else gang.map_reduce(
                     sums, batch, 5
                 )
-        return gang._steps.pieces.keeps_own
+        return gang._parts.pieces.keeps_own
 
     assert not any(dl.train(fit, dl.range(1200), workers=6).values)
 

@@ -290,7 +290,9 @@ def test_assignments_hide_neither_a_wipe_nor_a_read_through_another_open(path, h
 def test_a_run_of_0_6_0_may_read_its_unchanged_input(path):
     def fit(gang):
         cells, total = np.load(path, mmap_mode="r+"), 0
-        gang._tracker.mapped.saved = lambda: {"files at": time.time_ns()}  # All that that release kept.
+        gang.adapter.tracker.mapped.saved = lambda: {
+            "files at": time.time_ns()
+        }  # All that that release kept.
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
                 crash_once_saved(gang, "old", 4, at=6)

@@ -110,7 +110,7 @@ def test_ranks_that_have_rounded_differently_may_stay_apart(connected):
 
     def on_two_kinds_at_first(gang):
         if gang.generation == 0:
-            gang._one_model.arithmetic = f"kind {gang.rank}"
+            gang._parts.snapshots.one_model.arithmetic = f"kind {gang.rank}"
         return fit(gang)
 
     assert train(on_two_kinds_at_first, "mixed").generations == 2

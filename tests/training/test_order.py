@@ -156,7 +156,7 @@ def test_a_resume_that_enters_no_loop_is_refused_and_keeps_the_model():
 
 def test_an_epochs_first_state_is_handed_over_once():
     def fit(gang):
-        weights, store = np.zeros(2**17), gang._steps._snapshots._store
+        weights, store = np.zeros(2**17), gang._parts.snapshots._store
         gang.track(weights=weights)
         put = store.put_if_room
         store.put_if_room = lambda name, *rest: os.environ.update({f"PUT {name}": ""}) or put(name, *rest)
@@ -189,8 +189,8 @@ def test_short_epochs_keep_their_first_state_only_if_a_snapshot_is_near():
     def fit(gang):
         kept = []
         for epoch in gang.epochs(12):
-            kept.append(gang._steps._snapshots.start is not None)
-            gang._steps._snapshots.start_cost_s = 1e6
+            kept.append(gang._parts.snapshots.start is not None)
+            gang._parts.snapshots.start_cost_s = 1e6
             for _ in epoch.batches(5):
                 pass
         return [index for index, is_kept in enumerate(kept) if is_kept]

@@ -14,6 +14,6 @@ def test_tqdm_counts_the_rows_only_when_asked(connected):
         for epoch in gang.epochs(1):
             bar = tqdm(epoch.batches(5))
             steps = sum(1 for _ in bar)
-            return bar.total, gang._steps.loaders["data"]._epoch_rows, steps, len(bar)
+            return bar.total, gang._parts.rows.loaders["data"]._epoch_rows, steps, len(bar)
 
     assert dl.train(fit, dl.range(100), workers=2).values[0] == (None, None, 10, 10)

@@ -195,7 +195,7 @@ def test_an_untracked_model_under_ddp_is_checked(connected):
 def test_a_run_goes_on_where_one_rank_rounds_differently(connected, capsys):
     def each_step(gang, state):
         if gang.generation and gang.rank:
-            gang._one_model.arithmetic = "another processor"
+            gang._parts.snapshots.one_model.arithmetic = "another processor"
             state["weights"] += 1e-9
 
     assert train("rounded", lambda _: None, each_step).generations == 2

@@ -100,7 +100,7 @@ def test_nor_is_the_digest_of_one_that_a_schedulers_function_can_reach():
         )
         for _ in gang.epochs(1):
             gang.report(rate=scheduler.get_last_lr()[0])
-        return [str(mark) for marks in gang._tracker._schedulers.lambdas.values() for mark in marks]
+        return [str(mark) for marks in gang.adapter.tracker._schedulers.lambdas.values() for mark in marks]
 
     [marks], stored = dl.train(fit, workers=1, name="lambda").values, stored_in("lambda")
     assert marks and not any(int(mark).to_bytes(8, "little") in stored for mark in marks)

@@ -112,7 +112,7 @@ def every_other(gang, way, scale=lambda gang: gang.batch_weight, skips_empty=Fal
 
     import drumline.torch as dt
 
-    gang._tracker.began_in = began_in or gang._tracker.began_in
+    gang.adapter.tracker.began_in = began_in or gang.adapter.tracker.began_in
     wrapped = model = torch.nn.Linear(1, 1, bias=False)
     if way.startswith("ddp"):
         dt.init_process_group(gang)
@@ -228,7 +228,7 @@ def with_lightning(gang, way, began_in=None):
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 1)
 
-    gang._tracker.began_in = began_in or gang._tracker.began_in
+    gang.adapter.tracker.began_in = began_in or gang.adapter.tracker.began_in
     batches = 4 if way == "automatic" else 1
     Trainer(gang, 1, max_epochs=2, accumulate_grad_batches=batches).fit(module := Module())
     return module.weight.item() / module.wanted

@@ -87,7 +87,7 @@ def stated(gang, x, y, w):
 
 def gap(gang, trainer, way, began_in=None):
     """How far the sum of the gradients is from one process's. Some batches have no rows or no tokens."""
-    gang._tracker.began_in = began_in or gang._tracker.began_in
+    gang.adapter.tracker.began_in = began_in or gang.adapter.tracker.began_in
     own, whole = (
         (partial(stated, gang), partial(stated, None)) if way == "stated" else [(KNOWN | UNCLEAR)[way]] * 2
     )

@@ -193,7 +193,9 @@ def test_the_steady_clocks_go_on_from_a_machine_that_was_up_for_another_time(day
     def fit(gang):
         if not gang.generation:
             other = time.time(), time.monotonic() + days * 86_400
-            gang._steps.set_up._clock_offset_s = process.continue_clocks(process.Process(other, 0, [], []))
+            gang._parts.way_back.set_up._clock_offset_s = process.continue_clocks(
+                process.Process(other, 0, [], [])
+            )
         clocks = time.monotonic, time.perf_counter, timeit.default_timer, lambda: time.monotonic_ns() / 1e9
         began, first_day = [clock() for clock in clocks], time.time()
         for epoch in gang.epochs(1):

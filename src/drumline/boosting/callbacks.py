@@ -19,6 +19,6 @@ def halting(gang: Gang, function: Callable[P, T]) -> Callable[P, T]:
             return function(*arguments, **keywords)
         except BaseException as error:
             where = f"rank {gang.rank} at step {gang.step}"
-            gang._steps.halt_for(error if isinstance(error, Error) else task_error(error, where))
+            gang.adapter.halt_for(error if isinstance(error, Error) else task_error(error, where))
 
     return call

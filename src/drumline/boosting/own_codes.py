@@ -10,7 +10,6 @@ from typing import Any
 import numpy as np
 import scipy.sparse  # type: ignore[import-untyped]
 
-from drumline.boosting.ranks import is_shuffled
 from drumline.errors import PlanError
 from drumline.training.api import Gang
 
@@ -49,13 +48,13 @@ def _check(gang: Gang, count: int, pick: Picker, advice: str) -> None:
     """Each rank compares itself with rank 0. Rows in another order than the share's follow no column."""
     if gang.size == 1 or gang.step:
         return
-    indices, sample = gang._steps.rows.sample_of_share
+    indices, sample = gang.adapter.sample_of_share
     kept = int(np.searchsorted(indices, count))
     sources = dict(_columns({f"the column {name!r}": each[:kept] for name, each in sample.items()}))
     made = dict(_columns(pick(indices[:kept]))) if kept else {}
     first_sources, first_made = gang.broadcast((sources, made) if gang.rank == 0 else ({}, {}))
     made = _both(first_made, made)
-    if not is_shuffled(gang):  # Its shares may differ in any way, so only swapped codes of a text show.
+    if not gang.adapter.is_shuffled:  # Its shares may differ in any way, so only swapped codes show.
         sources = {name: each for name, each in sources.items() if each.dtype == object}
         made = {
             name: each for name, each in made.items() if 2 < len({*each[::2]} & {*each[1::2]}) > each.max()

@@ -39,7 +39,7 @@ class OwnMetrics:
     def __init__(self, gang: Gang, saved: Saved, collectives: Sequence[tuple[object, str]] = ()) -> None:
         """`collectives` are the library's, each as an owner and an attribute."""
         self._gang, self._saved = gang, saved
-        self._collectives = [(gang._steps, "collective"), *collectives]
+        self._collectives = [(gang.adapter.calls, "collective"), *collectives]
 
     def results(self, metric: Callable[..., Any], share: Share, index: int = 0) -> Results:
         """The same on every rank. `index` tells several metrics apart."""

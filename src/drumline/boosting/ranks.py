@@ -65,13 +65,8 @@ def check_queries(gang: Gang, count: int) -> None:
         raise ValueError(
             "the rows of one query may be on several ranks, so ranking needs workers=1 and shuffle=False"
         )
-    if count > 1 and is_shuffled(gang):
+    if count > 1 and gang.adapter.is_shuffled:
         raise ValueError("the rows of each query must stay together, so pass shuffle=False to dl.train")
-
-
-def is_shuffled(gang: Gang) -> bool:
-    loader = gang._steps.loaders.get("data")
-    return bool(loader and loader._recipient.ticket.rules.shuffle)
 
 
 def mean_of_ranks(gang: Gang, value: float, weight: float) -> float:

@@ -180,14 +180,14 @@ def _count_edit_of_bins(gang: Gang, saved: Saved, own: Bins | None) -> None:
     if then and now:
         is_dealt_alike = then[0] == now[0]
         is_unknown = not (is_dealt_alike and all(each.is_whole for each in ranks))
-        saved.edits_of_bins += (is_dealt_alike and then != now) or (is_unknown and gang._steps.is_resumed)
+        saved.edits_of_bins += (is_dealt_alike and then != now) or (is_unknown and gang.adapter.is_resumed)
     saved.binned = now or None
 
 
 def _digests(gang: Gang, saved: Saved, trainer: RoundTrainer[B]) -> dict[str, bytes]:
     _count_edit_of_bins(gang, saved, trainer.binned())
     # An earlier release noted no others, so they would look like edits.
-    sums = trainer.training_sums() | (trainer.other_sums() if gang._tracker.began_in >= 7 else {})
+    sums = trainer.training_sums() | (trainer.other_sums() if gang.adapter.tracker.began_in >= 7 else {})
     ranks = gathered(gang, sums)
     totals = {
         name: [sum(each) % 2**32 for each in zip_longest(*(r[name].tolist() for r in ranks), fillvalue=0)]
@@ -216,7 +216,7 @@ def boost(
     if patience is not None:
         patience = whole_number(patience, "early_stopping_rounds", 1)
     require_same(gang, {"num_boost_round": count, "early_stopping_rounds": patience}, SAME_VALUE)
-    gang._steps.track_booster({TRACKED_NAME: (state := _State(trainer))})
+    gang.adapter.track_at_once({TRACKED_NAME: (state := _State(trainer))})
     saved = state.saved
     if not gang.step:
         saved.combining_metrics, saved.kept_rounds = [], 0
@@ -231,7 +231,7 @@ def boost(
         saved.scores = []
     saved.evaluated = evaluated
     terms = Terms(settings={"params": dict(sorted(params.items())), **digests}, own_limits=["boost.patience"])
-    for step in gang._steps.rounds(count, trainer.rows, state.watch, sys._getframe(1), terms):
+    for step in gang.adapter.rounds(count, trainer.rows, state.watch, sys._getframe(1), terms):
         number = saved.first_round + step
         oldest = min((best for best, _ in saved.bests.values()), default=number)
         if patience and number - oldest >= patience:

@@ -115,7 +115,7 @@ class Tunnel:
         """Waiting for peers must not count as arithmetic, or every rank would look as slow as the slowest."""
         began = time.perf_counter()
         ready: int = libc.poll(ctypes.c_void_p(descriptors), ctypes.c_ulong(count), timeout_ms)
-        self._gang._group.library_waited_s += time.perf_counter() - began
+        self._gang.adapter.note_wait(time.perf_counter() - began)
         return ready
 
     def _dial(self, peer: int, port: int) -> Link:

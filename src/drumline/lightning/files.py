@@ -48,5 +48,5 @@ def reuse_names_of_lost_steps() -> None:
 def _marks_of(path: Any, trainer: Any) -> list[str]:
     """One lasts from the first checkpoint through all resumes, and one through a submitted job's attempts."""
     (folder, name), gang = split(str(path)), trainer.gang
-    tags = f"{gang._tracker.series:x}", places.tag_in_job(gang._steps._link.sender.run)
+    tags = f"{gang.adapter.tracker.series:x}", places.tag_in_job(gang.adapter.run)
     return [f"{folder or '.'}/.{name}.{tag}" for tag in tags if tag]

@@ -61,15 +61,15 @@ class FitLoop(_FitLoop):
             return
         self.reset()
         self.on_run_start()
-        gang, steps = self._gang, self._gang._steps
+        gang, steps = self._gang, self._gang.adapter
         gang.track(model=self.trainer.lightning_module)
-        gang._tracker.pin("model", self._check_only_module)
+        gang.adapter.tracker.pin("model", self._check_only_module)
         self._settings = settings = Settings(self.trainer)
         # Checkpoints name an object by the first of these variables that holds it.
         by_role, carried = self._by_role(), self._carried()
         for epoch in steps.open_epochs(self._epochs(), self._terms(by_role)):
             settings.apply()
-            if gang._count_batches(self._batch_size) != self.loader.last_given:
+            if gang.adapter.count_batches(self._batch_size) != self.loader.last_given:
                 self._combined_loader = None  # The number of workers has changed, so Lightning asks again.
             self._go_on_from_end()
             if self._end.limits:
@@ -209,7 +209,7 @@ class FitLoop(_FitLoop):
         self._settings.apply()
         self._go_on_from_end()
         if loop.done:
-            self._gang._tracker.gradient_weights.take_back_batch()  # A longer run gets it again.
+            self._gang.adapter.tracker.gradient_weights.take_back_batch()  # A longer run gets it again.
             return False
         for timer in (timers := self._timers()):
             timer._offset += self._clock.elapsed_s - timer.time_elapsed()
@@ -302,7 +302,7 @@ class _EpochLength:
         self._gang, self._batch_size = gang, batch_size
 
     def __len__(self) -> int:
-        self.last_given = self._gang._count_batches(self._batch_size)
+        self.last_given = self._gang.adapter.count_batches(self._batch_size)
         return self.last_given
 
     def __iter__(self) -> Iterator[Batch]:

@@ -77,7 +77,7 @@ class Trainer(pl.Trainer):
         """Train on the gang's rows, and validate on its validation rows. `model` is tracked as "model"."""
         self._check_callbacks()
         model = _unwrapped(model)
-        validates = "validation" in self.gang._steps.loaders and is_overridden("validation_step", model)
+        validates = "validation" in self.gang.adapter.datasets and is_overridden("validation_step", model)
         # Callbacks may copy the weights in `setup`. The strategy fills in the layers that are made there.
         self.strategy.warm_start(model)
         self.fit_loop.watch(model)
@@ -98,7 +98,7 @@ class Trainer(pl.Trainer):
         return super().predict(*arguments, **options)
 
     def _run_sanity_check(self) -> None:
-        with self.fit_loop.checking_sanity() if self.gang._steps.is_resumed else contextlib.nullcontext():
+        with self.fit_loop.checking_sanity() if self.gang.adapter.is_resumed else contextlib.nullcontext():
             super()._run_sanity_check()
 
     def _loaders(self, loop: object, stage: str, model: Any, given: Any, options: dict[str, Any]) -> Any:

@@ -51,7 +51,7 @@ def mean_by(gang: Gang, mean: torch.Tensor, weight: SupportsFloat) -> torch.Tens
     It changes nothing outside a training batch.
     """
     rows = gang.batch_rows
-    if rows is None or gang.size == 1 or gang._steps.is_validating:
+    if rows is None or gang.size == 1 or gang.adapter.is_validating:
         return mean
     own, _Pass.stated_in = checked(weight) if rows else 0, gang.step
     all_rows, total = gang.all_reduce(torch.tensor([rows, own], dtype=torch.float64).numpy())
@@ -87,12 +87,12 @@ def rows_worth(gang: Gang) -> float:
     """This rank's part of all ranks' rows, by the divisors of the newest pass. A collective call."""
     rows = gang.batch_rows or 0
     # Earlier releases counted rows, and their runs keep their bits.
-    if gang.size == 1 or _Pass.stated_in == gang.step or gang._tracker.began_in < 7:
+    if gang.size == 1 or _Pass.stated_in == gang.step or gang.adapter.tracker.began_in < 7:
         return rows
     if not (_Pass.weight and _Pass.weight[0] == gang.step):
         terms, _Pass.terms = _Pass.terms, None
         _Pass.weight = gang.step, weights_of(gang.all_gather((rows, terms)))[gang.rank]
-        if _Pass.weight[1] != rows and gang._steps.tables.all:
+        if _Pass.weight[1] != rows and gang.adapter.has_tables:
             raise ValueError(
                 f"a table weighs each rank by its rows, and this loss is no mean by rows. {_ADVICE}"
             )

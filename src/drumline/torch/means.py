@@ -34,14 +34,14 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
     Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
     a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
     """
-    use, weight = gang._table_use, 1 if counted is None else counted
+    use, weight = gang.adapter.tracker.table_use, 1 if counted is None else counted
     dtype = flat_type(each.like for each in terms)
     has_rows = [_has_rows(each.like) for each in terms]
     tables = [index for index, each in enumerate(terms) if each.is_table and has_rows[index]]
     sizes = [0 if each.is_table else flat_size(each.like) for each in terms]
     sent: dict[int, np.ndarray] = {}  # The rows of the tables that are not sent whole.
     if tables:
-        key = use.key(str([list(terms[index].like.shape) for index in tables]), gang._steps.place)
+        key = use.key(str([list(terms[index].like.shape) for index in tables]), gang.adapter.calls.place)
         chosen, most = _choose_rows(gang, [terms[index] for index in tables], dtype, use.touched.get(key))
         for index, ids in zip(tables, chosen, strict=True):
             shape = terms[index].like.shape

@@ -50,7 +50,7 @@ def shared_backward(
     sums_of.__wrapped__ = loss  # type: ignore[attr-defined]
     # Another mode runs other code, such as batch normalisation's update, so it is checked anew.
     vars(sums_of)["drumline_mode"] = bytes(each.training for each in module.modules()).hex()
-    gang._one_model.share(module, torch.nn.Module.named_parameters)
+    gang.adapter.share_parameters(module, torch.nn.Module.named_parameters)
     sums = gang.map_reduce(sums_of, batch, piece_rows)
     sums /= max(sums[-1], 1)
     *spans, uses = np.split(sums, ends[1:])

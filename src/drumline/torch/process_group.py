@@ -41,9 +41,9 @@ def init_process_group(gang: Gang) -> None:
             raise NotImplementedError("a gang has no subgroups: every collective call involves all ranks")
         return GangProcessGroup(gang)
 
-    gang._expect_buckets()
+    gang.adapter.expect_buckets()
     watch_new_wrappers(gang)
-    if gang._steps.is_resized:
+    if gang.adapter.is_resized:
         on_import("torch.distributed.optim.zero_redundancy_optimizer", partial(_refuse_shards, gang))
     dist.Backend.register_backend(BACKEND, create, devices=["cpu"])
     dist.init_process_group(BACKEND, rank=gang.rank, world_size=gang.size, store=dist.HashStore())
@@ -54,7 +54,7 @@ def _refuse_shards(gang: Gang, module: Any) -> None:
         "each rank has its own part of a ZeroRedundancyOptimizer, so the run cannot go on with another "
         "number of workers. Resume with the number that it had, or use init_from. The checkpoint is kept"
     )
-    module.ZeroRedundancyOptimizer.__init__ = lambda *_, **__: gang._steps.halt_for(refusal)
+    module.ZeroRedundancyOptimizer.__init__ = lambda *_, **__: gang.adapter.halt_for(refusal)
 
 
 class _Work(dist.Work):

@@ -41,7 +41,7 @@ def _on_submodule(gang: Gang, parent: torch.nn.Module, name: str, module: torch.
         vars(parent)["_used_unsynced"] = set()
         _first_flags[parent] = [(each, each.requires_grad) for each in module.parameters()]
         parent.register_forward_pre_hook(_before_forward)
-        gang._one_model.share(parent, _replicated)
+        gang.adapter.share_parameters(parent, _replicated)
 
 
 def _replicated(ddp: DistributedDataParallel) -> Iterator[tuple[str, torch.Tensor]]:
@@ -54,7 +54,7 @@ def _check_next_gradient(gang: Gang, parameter: torch.Tensor) -> None:
 
     def check(_: object) -> None:
         hook.remove()
-        if gang._tracker.gradient_weights.empty_in >= 0:
+        if gang.adapter.tracker.gradient_weights.empty_in >= 0:
             refuse_nan([parameter])
 
     hook = parameter.register_post_accumulate_grad_hook(check)
@@ -69,7 +69,7 @@ def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
     gang = getattr(ddp.process_group, "_gang", None)
     if _is_weighed_by_rows(ddp):
         read_each_loss()
-    elif gang and gang._steps.batch_rows == 0 and torch.is_grad_enabled():
+    elif gang and gang.adapter.batch_rows == 0 and torch.is_grad_enabled():
         for parameter in (each for each in ddp.parameters() if each.requires_grad):
             _check_next_gradient(gang, parameter)
     if ddp in _put_off and ddp.require_backward_grad_sync and torch.is_grad_enabled():

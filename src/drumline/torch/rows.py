@@ -54,7 +54,7 @@ def unite(
             np.add.at(body, ids // in_word, 1 << ids % in_word * bits)
         elif len(ids) <= room:
             body[gang.rank * room :][: len(ids)] = ids
-        gang._add_words(words)
+        gang.adapter.add_words(words)
         most = int(lengths.max())
         if not is_listed:
             used = np.flatnonzero(body)

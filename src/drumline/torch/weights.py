@@ -17,10 +17,10 @@ ADVICE = (
 
 def weight_of(gang: Gang, module: torch.nn.Module | None, part: object, stated: float | None) -> float:
     """Note an averaging of `part`, which is `module` or a bucket of it."""
-    steps, weights = gang._steps, gang._tracker.gradient_weights
+    steps, weights = gang.adapter, gang.adapter.tracker.gradient_weights
     if steps.is_validating:
         return (gang.batch_rows or 0) if stated is None else stated
-    rows = weights.take(id(part), steps.weighed_rows is not None)
+    rows = weights.take(id(part), steps.has_training_batch)
     missed = 0 if module is None else weights.windows - _mark(module, weights.windows)
     if stated is not None:
         return stated
@@ -41,14 +41,14 @@ def checked(given: SupportsFloat) -> float:
 
 
 def refuse_several(gang: Gang, advice: str) -> NoReturn:
-    gang._check_may_accumulate()
+    gang.adapter.check_may_accumulate()
     raise ValueError(f"these gradients may come from several batches, which rows cannot weigh. {advice}")
 
 
 def check_weighted(gang: Gang, module: torch.nn.Module) -> None:
     """Before an averaging whose losses, the loop says, have had their batches' weights."""
-    gang._check_may_accumulate()
-    weights = gang._tracker.gradient_weights
+    gang.adapter.check_may_accumulate()
+    weights = gang.adapter.tracker.gradient_weights
     if gang.size > 1 and weights.has_unweighted_rows:
         raise ValueError(
             "weighted=True says that each batch's loss was multiplied by gang.batch_weight, which the loop "

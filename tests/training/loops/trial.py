@@ -101,7 +101,7 @@ class Trial:
             function.__globals__.update(fault=fault, EPOCHS=epochs)
             value, held = function(gang), function.__globals__["ended_with"]
             return (
-                gang._steps._start.step,
+                gang._state.start.step,
                 exactly(value),
                 {name: _as_saved(each) for name, each in held.items()},
             )

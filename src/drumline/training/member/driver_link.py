@@ -5,7 +5,7 @@ import os
 import select
 import sys
 from collections.abc import Callable
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from drumline.errors import Error
 from drumline.protocol.node_messages import RESET_EXIT_CODE
@@ -23,6 +23,7 @@ class DriverLink:
     def __init__(self, address: str, key: bytes, sender: Sender) -> None:
         self.sender = sender
         self.channel = Channel.open(address, key)
+        self.halting = _Halting(self)  # `guarded`, for a block.
 
     def notify(self, message: Request[None]) -> None:
         try:
@@ -63,3 +64,14 @@ class DriverLink:
             (hang_up := select.poll()).register(self.channel.sock, select.POLLRDHUP)
             hang_up.poll()
         os._exit(RESET_EXIT_CODE)
+
+
+class _Halting(NamedTuple):
+    link: DriverLink
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> None:
+        if isinstance(error, Error):
+            self.link.halt_for(error)

@@ -6,12 +6,12 @@ from array import array
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from msgspec.structs import replace
-
 from drumline.protocol.status_messages import SlowCause
 from drumline.system.linux import CoreWaits
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.loop.events import Listener
+from drumline.training.member.loop.state import LoopState
 from drumline.training.member.step_clock import StepClock
 from drumline.training.messages import MemberMetrics, MemberProgress
 
@@ -23,30 +23,32 @@ def until_next_tick_s(interval_s: float) -> float:
     return interval_s - time.time() % interval_s
 
 
-class Reporter:
+class Reporter(Listener):
     def __init__(
-        self, link: DriverLink, group: CollectiveGroup, slots: Callable[[], tuple[int, int]]
+        self,
+        link: DriverLink,
+        group: CollectiveGroup,
+        state: LoopState,
+        take_slot_counts: Callable[[], tuple[int, int]],
+        after_report: Callable[[], None],
     ) -> None:
-        """`slots` gives those that the member has, and those that it could use."""
-        self.epochs = 0
         self.rows = 0
         self.data_s = 0.0
-        self.batch_size = 0
-        self.limit: int | None = None
-        self.max_steps: int | None = None
+        self._state, self._take_slot_counts, self._after_report = state, take_slot_counts, after_report
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
-        self.send_at, self._slots = 0.0, slots
+        self.send_at = 0.0
         self._link, self._group, self._core_waits = link, group, CoreWaits()
         self._sent_at, self._waited_s = time.monotonic(), group.waited_s
         self._clock, self._earlier_data_s = StepClock(not group.rank), 0.0
 
-    def end_step(self, step: int, rows: int) -> bool:
-        """Returns whether a report is due."""
-        now, group = time.monotonic(), self._group
+    def step_ended(self, rows: int) -> None:
+        now, group, step = time.monotonic(), self._group, self._state.step - 1
         self.rows += rows
         self._clock.end_step(step, now, self._earlier_data_s + self.data_s, group.waited_s, group.calls)
-        return now >= self.send_at
+        if now >= self.send_at:
+            self.send()
+            self._after_report()
 
     @contextlib.contextmanager
     def timing(self, chore: SlowCause) -> Iterator[None]:
@@ -55,17 +57,18 @@ class Reporter:
         yield
         chores[chore] = chores.get(chore, 0) + time.monotonic() - self._group.waited_s - began
 
-    def send(self, step: int) -> None:
-        now, group = time.monotonic(), self._group
+    def send(self) -> None:
+        now, group, state, bounds = time.monotonic(), self._group, self._state, self._state.bounds
         all_reduce_s = group.waited_s - self._waited_s
         compute_s = max(0.0, now - self._sent_at - self.data_s - all_reduce_s)
         times = self.data_s, compute_s, all_reduce_s
-        counts = group.epoch, self.epochs, step, self.rows
-        rest = group.batch, self.batch_size, self._core_waits.take_s()
-        metrics, (slots, useful) = self._take_metrics(), self._slots()
-        last = self._clock.take(), self.limit, self.max_steps
-        progress = MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last)
-        self._link.notify(replace(progress, slots=slots, useful_slots=useful))
+        counts = group.epoch, bounds.epochs, state.step, self.rows
+        rest = group.batch, state.batch_size, self._core_waits.take_s()
+        last = self._clock.take(), bounds.batches, bounds.max_steps
+        metrics, (slots, useful) = self._take_metrics(), self._take_slot_counts()
+        self._link.notify(
+            MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last, slots, useful)
+        )
         self._earlier_data_s += self.data_s
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
         self.send_at = now + until_next_tick_s(INTERVAL_S)

@@ -11,7 +11,6 @@ from drumline.errors import GangFailedError
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.carried.arrays import memory_of
 from drumline.training.member.carried.digests import ArrayDigests, digest_of_parts, is_float, numbers_in
-from drumline.training.member.determinism.arithmetic import arithmetic
 from drumline.training.member.state.tracking import Tracker
 from drumline.training.messages import Launch
 from drumline.training.repeats import some_of
@@ -25,8 +24,16 @@ _CLOCKS = time.time, time.monotonic
 class OneModel:
     """Compares ranks that round alike: tracked floats as the loop begins, and parameters in each snapshot."""
 
-    def __init__(self, launch: Launch, group: CollectiveGroup, tracker: Tracker) -> None:
-        self.arithmetic = arithmetic(launch.spec.threads)
+    def __init__(
+        self,
+        launch: Launch,
+        group: CollectiveGroup,
+        tracker: Tracker,
+        arithmetic: str,
+        piece_inputs: Callable[[bool], dict[str, str]],
+    ) -> None:
+        """`piece_inputs` digests what `map_reduce`'s functions read, with or without the large arrays."""
+        self.arithmetic, self.piece_inputs = arithmetic, piece_inputs
         self.per_rank: set[str] = set()  # Tracked names that are each rank's own.
         # False from the time that ranks have rounded differently, after which they are rightly apart.
         self.is_checked = not launch.resumption or launch.resumption.state.is_one_model
@@ -38,8 +45,6 @@ class OneModel:
         self._inherited = launch.hand_over.unequal if launch.hand_over else {}
         self._offered: Named = {}
         self._has_left_loop = False
-        # Digests of what `map_reduce`'s functions read, with or without the large arrays as they are now.
-        self.piece_inputs: Callable[[bool], dict[str, str]] = lambda _: {}
 
     def share(self, module: Any, parameters: NamedParameters) -> None:
         """From now on, the ranks must agree on these."""

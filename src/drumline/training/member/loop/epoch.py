@@ -1,16 +1,15 @@
-"""What a gang hands to the training function: an epoch, its batches, and an all-reduce that is under way."""
+"""What a gang hands to the training function: an epoch and its batches."""
 
 import sys
 import weakref
 from collections.abc import Callable, Generator, Iterator
-from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, Literal, Protocol
-
-import numpy as np
+from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 from drumline.runtime.arguments import whole_number
-from drumline.training.loader.batches import Loader
+
+if TYPE_CHECKING:
+    from drumline.training.member.loop.rows import Rows
 
 Batch = dict[str, Any]  # Each is an array, or `Lists`.
 ListForm = Literal["objects", "offsets"]
@@ -32,12 +31,6 @@ class Reading:
     limit: int | None = None  # The most batches that the epoch has.
     ahead: tuple[Batch, int] | None = None
 
-    def take(self) -> tuple[Batch, int]:
-        """Call once `peek` has found one."""
-        taken, self.ahead = self.ahead, None
-        assert taken
-        return taken
-
     def peek(self) -> tuple[Batch, int] | None:
         self.ahead = self.ahead or next(self.batches or iter(()), None)
         return self.ahead
@@ -46,13 +39,9 @@ class Reading:
 class Steps(Protocol):
     """The part of `StepController` that these classes call."""
 
-    loaders: dict[str, Loader]
-
     @property
-    def place(self) -> tuple[int, int]: ...
+    def rows(self) -> "Rows": ...
     def batches(self, epoch: "Epoch", size: int, reading: Reading) -> Iterator[Batch]: ...
-    def count_batches(self, epoch: "Epoch", size: int) -> int: ...
-    def wait_for(self, call: Future[np.ndarray]) -> np.ndarray: ...
 
 
 class Epoch:
@@ -72,7 +61,7 @@ class Epoch:
         With `limit`, the epoch ends after that many batches, and its other rows are passed over.
         With `lists="offsets"`, a column of text or of lists of numbers is one `dl.Lists`.
         """
-        if "data" not in self._steps.loaders:
+        if "data" not in self._steps.rows.loaders:
             raise RuntimeError("there are no batches, because dl.train was given no data")
         most = None if limit is None else whole_number(limit, "the limit of batches", 0)
         return EpochBatches(self, whole_number(size, "the batch size", 1), most, is_flat(lists))
@@ -120,7 +109,7 @@ class EpochBatches(Iterator[Batch]):
         epoch = self._epoch
         if not self._reading:
             epoch._check_unread()
-            epoch._steps.loaders["data"].is_flat = self._is_flat
+            epoch._steps.rows.loaders["data"].is_flat = self._is_flat
             self._reading = Reading(limit=self._limit)
         if not (batches := epoch._batches and epoch._batches()):
             epoch._batches = weakref.ref(batches := epoch._steps.batches(epoch, self._size, self._reading))
@@ -135,24 +124,8 @@ class EpochBatches(Iterator[Batch]):
         caller = sys._getframe(1)
         if (caller.f_globals.get("__name__"), caller.f_code.co_name) == ("tqdm.std", "__init__"):
             raise TypeError("the batches are not counted for a progress bar")
-        count = self._epoch._steps.count_batches(self._epoch, self._size)
+        count = self._epoch._steps.rows.count_batches(self._epoch.index, self._size)
         return count if self._limit is None else min(count, self._limit)
 
     def __bool__(self) -> bool:
         return True
-
-
-class Pending:
-    """An all-reduce that is under way. It finishes by the end of its step, whether or not it is awaited."""
-
-    def __init__(self, steps: Steps, future: Future[np.ndarray]) -> None:
-        self._steps, self._future, self._begun_in = steps, future, steps.place
-
-    def wait(self) -> np.ndarray:
-        """Block until the result is there, and return it. Call it in the step that began the all-reduce."""
-        if self._steps.place != self._begun_in:
-            raise RuntimeError(
-                "wait() must be called in the step that called all_reduce_async: no checkpoint holds a call "
-                "that is under way"
-            )
-        return self._steps.wait_for(self._future)

@@ -7,14 +7,15 @@ from time import monotonic
 import numpy as np
 
 from drumline.errors import Error, ResumeError
-from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.loader.arrays import join
 from drumline.training.loader.batches import Loader
 from drumline.training.loader.column_types import empty_batch
 from drumline.training.loader.resizing import Resize, Resizes
 from drumline.training.member.driver_link import DriverLink
-from drumline.training.member.loop.epoch import Batch
+from drumline.training.member.loop.epoch import Batch, Reading
+from drumline.training.member.loop.gradient_weights import Share
+from drumline.training.member.loop.state import LoopState
 from drumline.training.member.reporter import Reporter
 from drumline.training.messages import Launch
 
@@ -23,20 +24,56 @@ SAMPLE_ROWS = 1000
 
 
 class Rows:
-    """Knows nothing of steps. A loader's error halts the member."""
+    """A loader's error halts the member."""
 
-    def __init__(self, launch: Launch, link: DriverLink, group: CollectiveGroup, reporter: Reporter) -> None:
-        self._link, self._group, self._reporter = link, group, reporter
+    def __init__(
+        self, launch: Launch, link: DriverLink, group: CollectiveGroup, state: LoopState, reporter: Reporter
+    ) -> None:
+        self._link, self._group, self._state, self._reporter = link, group, state, reporter
         self._schemas, self._resumption = launch.spec.schemas, launch.resumption
         self._changed = launch.spec.changed
-        self._start = launch.resumption.position if launch.resumption else Position()
+        self._start = state.start
         on_node = sum(peer.node == launch.peers[group.rank].node for peer in launch.peers)
         self.loaders = {
             name: Loader(ticket, group.rank, on_node) for name, ticket in launch.spec.tickets.items()
         }
-        self.validating: dict[object, int] = {}  # The rows in hand of each pass, the innermost last.
+        self.is_shuffled = "data" in self.loaders and bool(launch.spec.tickets["data"].rules.shuffle)
+        self.reading = Reading()  # Of this epoch's batches.
         # Some rows of the training share, with their indices. Boosting compares its features with them.
         self.sample_of_share: tuple[np.ndarray, Batch] = np.arange(0), {}
+
+    def begin(self, reading: Reading) -> None:
+        state, self.reading = self._state, reading
+        place = state.batch_size, self._group.batch, state.resizes
+        reading.batches = self.read("data", state.epoch, state.bounds.epochs, *place)
+
+    def next_batch(self) -> Batch | None:
+        """The one after the batch in hand, unless the epoch or a limit ends first. It may wait for rows."""
+        reading, state = self.reading, self._state
+        is_last = self._group.batch + 1 == reading.limit or state.step + 1 == state.bounds.max_steps
+        return ahead[0] if not is_last and (ahead := reading.peek()) else None
+
+    def is_last_step(self) -> bool:
+        """As far as the limits tell."""
+        state, batch = self._state, self._group.batch
+        return state.step + 1 == state.bounds.max_steps or (
+            state.epoch + 1 == state.bounds.epochs
+            and (batch + 1 == self.reading.limit or self.loaders["data"].is_last(batch, state.resizes))
+        )
+
+    def batch_share(self) -> Share | None:
+        """This rank's, of the training batch in hand."""
+        state = self._state
+        if state.validating or state.training_rows is None or not state.is_in_epoch:
+            return None
+        place = state.epoch, state.batch_size, self._group.batch, state.resizes
+        return Share(state.training_rows, self._link.guarded(self.loaders["data"].count_batch_rows, *place))
+
+    def count_batches(self, epoch: int, size: int) -> int:
+        asked = self._state.epoch if self._state.is_in_epoch else epoch
+        return self._link.guarded(
+            self.loaders["data"].count_batches, asked, size, self.resizes_for(epoch, size)
+        )
 
     def read(
         self, dataset: str, epoch: int, epochs: int | None, size: int, first: int, resizes: Resizes
@@ -72,11 +109,11 @@ class Rows:
         key, self.loaders["validation"].is_flat = object(), is_flat
         try:
             for batch, rows in self.read("validation", 0, None, size, 0, ()):
-                self.validating.pop(key, None)
-                self.validating[key] = rows
+                self._state.validating.pop(key, None)
+                self._state.validating[key] = rows
                 yield batch
         finally:
-            self.validating.pop(key, None)
+            self._state.validating.pop(key, None)
 
     def resizes_for(self, epoch: int, size: int) -> Resizes:
         """The epoch's changes of size. Only the one in which this generation began can have any."""

@@ -149,7 +149,7 @@ class Mirror:
             self._keep_same(lambda: sorted(gc.get_referents(obj), key=id))
             self._empty_caches += [] if obj.cache_info().currsize else [obj]
         elif (name := libraries.class_of(obj)) == _GANG:
-            self._hold_named(obj._steps, "step", "shown_step")
+            self._hold_named(obj._state, "step", "shown_step")
         elif kind == "fixed":
             self._opaque += [obj] if name != _EPOCH and name.startswith("drumline.") else []
         elif kind != "link" and not (is_exempt(obj) or is_constant(obj)):

@@ -81,7 +81,7 @@ class MapReduce:
     """
 
     def __init__(self, group: CollectiveGroup, purity: Purity, spec: MemberSpec, slots: int) -> None:
-        self.is_computing = False
+        self.is_used = self.is_computing = False
         # Until two replicas of this rank have been compared, each call ends by computing the same piece in
         # both. Their scratch space would otherwise hold whichever piece each had taken last.
         self.is_compared = False
@@ -118,10 +118,10 @@ class MapReduce:
                 self._helpers.popitem()[1].end()
             self._group.waiting.expect_helpers(1)
 
-    def take_useful_slots(self) -> int:
-        """The most that a call could have used, since this was last asked."""
+    def take_slot_counts(self) -> tuple[int, int]:
+        """Those that it has, and the most that a call could have used since this was last asked."""
         useful, self._useful_slots = self._useful_slots, 0
-        return min(useful, 1) if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE else useful
+        return self.slots, min(useful, 1) if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE else useful
 
     def _within_bounds(self, slots: int) -> int:
         return min(max(slots, self._bounds[0]), self._bounds[1])
@@ -148,11 +148,11 @@ class MapReduce:
         """What decides the next calls, for a process that takes this one's place."""
         for found in self.findings.values():  # Both twins must offer the same digests.
             found.inputs.forget_large()
-        return pickle.dumps((self.findings, self._other_calls))
+        return pickle.dumps((self.is_used, self.findings, self._other_calls))
 
     @counts.setter
     def counts(self, counts: bytes) -> None:
-        self.findings, self._other_calls = pickle.loads(counts)
+        self.is_used, self.findings, self._other_calls = pickle.loads(counts)
 
     def inputs(self, with_large: bool) -> dict[str, str]:
         """Digests of what its functions have been seen to read, by name."""

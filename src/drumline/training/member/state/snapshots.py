@@ -52,12 +52,18 @@ class Snapshots:
     tables: TableStates  # They set this.
 
     def __init__(
-        self, launch: Launch, link: DriverLink, group: CollectiveGroup, store: Store, tracker: Tracker
+        self,
+        launch: Launch,
+        link: DriverLink,
+        group: CollectiveGroup,
+        store: Store,
+        tracker: Tracker,
+        one_model: OneModel,
     ) -> None:
         self._link, self._group, self._store, self._tracker = link, group, store, tracker
         self._threads, self._codes = launch.spec.threads, launch.spec.codes
         self._paces = launch.sender.rank == 0  # Whether this rank decides when snapshots are taken.
-        self.one_model = OneModel(launch, group, tracker)
+        self.one_model = one_model
         self.summaries_s = 0.0  # Spent since the last snapshot. It counts towards the next one's cost.
         handed = launch.hand_over
         self.serial = handed.serial if handed else 0
@@ -74,7 +80,6 @@ class Snapshots:
         self.ask_at = math.inf  # Until then there is no need to call `is_due`.
         self.marks: Iterable[int] | None = None  # From before the first batch of the last epoch kept.
         self.marks_texts = False  # Whether one of those may be of a text.
-        self.complete_final: Callable[[RankState, Blobs], tuple[RankState, Blobs]] = lambda *both: both
         self._made: tuple[Packed | None, Blobs] = None, {}  # The record of set-up.
         self._notices: list[str] = []
         self.start: EpochStart | None = None  # Of this epoch, if it is kept.
@@ -209,15 +214,22 @@ class Snapshots:
             state = replace(state, carried=replace(state.carried, obstacle=before.obstacle))
         return state, blobs
 
-    def copy(self, position: Position, rows: int, value: object = NO_VALUE) -> SnapshotTaken:
+    def copy(
+        self,
+        position: Position,
+        rows: int,
+        value: object = NO_VALUE,
+        complete: Callable[[RankState, Blobs], tuple[RankState, Blobs]] | None = None,
+    ) -> SnapshotTaken:
+        """The last two are for the final one."""
         began = time.monotonic()
         self.serial += 1
         state, blobs = self._capture(position, rows, value)
         self._tracker.files.sync(self._tracker.mapped.written)
         now = self.tables.now(of_tables := dict[str, memoryview]())
         state, blobs = replace(state, tables=state.tables | now), {**blobs, **of_tables}
-        if value is not NO_VALUE:
-            state, blobs = self.complete_final(state, blobs)
+        if complete:
+            state, blobs = complete(state, blobs)
         if not state.epoch_start:
             self.drop_start()
         if not state.origin:

@@ -9,7 +9,9 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from drumline.errors import ResumeError
+from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import Moment, TablesByMoment, TableState
+from drumline.training.member.carried.digests import digest_of_parts
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.set_up.edits import is_among
 from drumline.training.member.state import warm_start
@@ -110,6 +112,17 @@ class TableStates:
             self._snapshots.keep_earlier(blobs, is_of_epoch=self._moment == "start")
         else:
             self._end_blobs |= self._snapshots.aside.keep("end", blobs)
+
+    def digests(self) -> dict[str, str]:
+        """Of the last step's updates. They stand for the tables in the check of repeated steps."""
+        return {
+            f"the table {name!r}": digest_of_parts(
+                f"{digest_of(keys.tobytes() + sums.tobytes())} {weight} {rate} {table._shard.optimiser}"
+                for (keys, sums, weight), rate in table._of_step
+            )
+            for name, table in self.tables.items()
+            if table._of_step
+        }
 
     def earlier(self, has_start: bool) -> TablesByMoment:
         moments = self._earlier.items()

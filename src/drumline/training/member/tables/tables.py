@@ -2,20 +2,22 @@
 
 import math
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
-from typing import Any, Protocol, TypeVar
+from typing import Any
 
 import numpy as np
 
 from drumline.runtime.arguments import whole_number
-from drumline.storage.artifact_client import digest_of
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.mesh.mesh import Mesh
 from drumline.training.collectives.mesh.rows import NO_KEYS, dense_lane, round_trip
 from drumline.training.collectives.stamp import Call
-from drumline.training.member.carried.digests import digest_of_parts
+from drumline.training.member.loop.calls import Calls
 from drumline.training.member.loop.epoch import Batch
+from drumline.training.member.loop.events import Listener
+from drumline.training.member.loop.rows import Rows
+from drumline.training.member.loop.state import LoopState
 from drumline.training.member.map_reduce.purity import refuse_in_piece
 from drumline.training.member.map_reduce.sharing import MapReduce
 from drumline.training.member.tables.states import TableStates
@@ -25,35 +27,34 @@ from drumline.training.tables.layout import MOST_ROWS, Layout
 from drumline.training.tables.optimisers import RowSGD
 from drumline.training.tables.shard import Init, Shard
 
-T = TypeVar("T")
 MOST_BYTES_CARRIED = 2**26  # Beside a longer all-reduce, a round trip more counts for nothing.
 
 
-class Steps(Protocol):
-    """The part of `StepController` that tables call."""
-
-    pieces: MapReduce
-    is_in_set_up: bool
-
-    @property
-    def place_in_code(self) -> object: ...
-    @property
-    def is_validating(self) -> bool: ...
-    def collective(self, call: Callable[..., T], *arguments: Any) -> T: ...
-    def next_batch(self) -> Batch | None: ...
-
-
-class Tables:
+class Tables(Listener):
     """Inside a step, updates wait for its all-reduce or its end, and bring back the next batch's rows.
 
     Whether to exchange goes only by calls that all ranks make, and never by ids or timing.
     """
 
-    def __init__(self, launch: Launch, group: CollectiveGroup, steps: Steps, states: TableStates) -> None:
-        self._launch, self._group, self._steps, self.states = launch, group, steps, states
+    def __init__(
+        self,
+        launch: Launch,
+        group: CollectiveGroup,
+        state: LoopState,
+        calls: Calls,
+        rows: Rows,
+        pieces: MapReduce,
+        states: TableStates,
+    ) -> None:
+        self._launch, self._group, self.states = launch, group, states
+        self._state, self._calls, self._rows, self._pieces = state, calls, rows, pieces
         self.all = states.tables
         self._mesh: Mesh | None = None
         self._step_rows: int | None = None  # None outside a step.
+
+    @property
+    def follows_steps(self) -> bool:
+        return bool(self.all)
 
     def open_mesh(self) -> Mesh:
         self._mesh = self._mesh or Mesh(self._group, self._launch.peers, self._group._listener.key)
@@ -72,7 +73,7 @@ class Tables:
         columns, group = (ids,) if isinstance(ids, str) else tuple(ids), self._group
         if not all(isinstance(each, str) and each for each in (name, *columns)):
             raise TypeError(f"a table's name and its `ids` columns must be text, not {name!r} and {ids!r}")
-        if not self._steps.is_in_set_up:
+        if not self._state.is_in_set_up:
             raise RuntimeError(f"the table {name!r} must be made above the loop over gang.epochs")
         if name in self.all:
             raise ValueError(f"there is already a table named {name!r}")
@@ -86,9 +87,9 @@ class Tables:
         if not (callable(init) or 0 <= (init := float(init)) < math.inf):
             raise ValueError(f"init must be a function of ids, or a number that is not negative, not {init}")
         seed = self._launch.spec.seed if seed is None else whole_number(seed, "seed", 0)
-        self._steps.collective(self.open_mesh)
+        self._calls.collective(self.open_mesh)
         terms = name, layout.rows, width, columns, optimiser, callable(init) or init, seed
-        for rank, theirs in enumerate(self._steps.collective(group.all_gather, terms, "mesh")):
+        for rank, theirs in enumerate(self._calls.collective(group.all_gather, terms, "mesh")):
             if theirs != terms:
                 raise ValueError(f"rank {group.rank} made the table {terms}, but rank {rank} made {theirs}")
         keys, seeds = layout.owned_by(group.rank, group.size), [zlib.crc32(name.encode()), seed]
@@ -102,11 +103,11 @@ class Tables:
     @property
     def place(self) -> object | None:
         """A lookup and its update have the same. One of validation rows has none."""
-        return None if self._steps.is_validating else self._steps.place_in_code
+        return None if self._state.validating else self._state.place_in_code
 
     @property
     def is_training(self) -> bool:
-        return self._step_rows is not None and not self._steps.is_validating
+        return self._step_rows is not None and not self._state.validating
 
     @property
     def weight(self) -> int:
@@ -114,7 +115,7 @@ class Tables:
         return 1 if self._step_rows is None else self._step_rows
 
     def before_use(self, table: Table, is_change: bool) -> None:
-        if self._steps.pieces.is_computing:
+        if self._pieces.is_computing:
             refuse_in_piece("use a table")
         if self.states.needs_rows(table, is_change):
             self._send()
@@ -127,7 +128,7 @@ class Tables:
         if self._step_rows is None:
             self._send()
 
-    def begin_step(self, batch: Batch, rows: int) -> None:
+    def batch_taken(self, batch: Batch, rows: int) -> None:
         self.settle()
         self._step_rows = rows
         for table in self.all.values():
@@ -141,21 +142,39 @@ class Tables:
         for (table, plan), fetched in zip(plans.items(), found, strict=True):
             table._ahead = Ahead(batch, plan, fetched)
 
-    def end_step(self) -> None:
+    def batch_ends(self) -> None:
         for table in self.all.values():
             if table._held:
                 table._held.end_step()
         self._send()
         self._step_rows = None
 
-    def close_step(self) -> None:
-        """For a step that `break` left. It makes no collective call, since an exception may be leaving."""
+    def batch_left(self) -> None:
+        self._step_rows = None
+
+    def loop_ends(self, is_late: bool) -> None:
         self._step_rows = None
 
     def settle(self) -> None:
         """Outside the steps: apply all that is still waiting."""
-        self.close_step()
-        self.end_step()
+        self._step_rows = None
+        self.batch_ends()
+
+    def end_set_up(self) -> None:
+        self.settle()
+        self.states.end_set_up()
+
+    def epoch_begins(self) -> None:
+        self.states.begin_epoch()
+
+    def batches_begin(self) -> None:
+        self.settle()
+        self.states.pass_start()
+
+    epoch_ends = batches_begin
+
+    def function_returns(self) -> None:
+        self.end_set_up() if self._state.is_in_set_up else self.settle()
 
     def can_carry(self, array: Any, op: str, out: Any) -> bool:
         """Whether this all-reduce can share the round trip of an update."""
@@ -173,17 +192,6 @@ class Tables:
             result /= self._group.size
         return result
 
-    def digests(self) -> dict[str, str]:
-        """Of the last step's updates. They stand for the tables in the check of repeated steps."""
-        return {
-            f"the table {name!r}": digest_of_parts(
-                f"{digest_of(keys.tobytes() + sums.tobytes())} {weight} {rate} {table._shard.optimiser}"
-                for (keys, sums, weight), rate in table._of_step
-            )
-            for name, table in self.all.items()
-            if table._of_step
-        }
-
     def _send(
         self,
         wanted: Mapping[Table, np.ndarray] | None = None,
@@ -198,7 +206,7 @@ class Tables:
         plans, batch = {}, None
         if updated and self.is_training:
             lacking = [each for each in tables if each._columns and not (each._next or each in wanted)]
-            if lacking and (batch := self._steps.next_batch()) is not None:
+            if lacking and (batch := self._rows.next_batch()) is not None:
                 plans = {table: table._plan_ahead(batch) for table in lacking}
         if not (updated or wanted):
             return []
@@ -218,4 +226,4 @@ class Tables:
             lanes = *lanes, dense_lane(dense, self._group.size)
             call = call._replace(dtype="float32", shape=dense.shape)
         mesh = self.open_mesh()
-        return self._steps.collective(mesh.call, call, partial(round_trip, mesh, lanes))
+        return self._calls.collective(mesh.call, call, partial(round_trip, mesh, lanes))
