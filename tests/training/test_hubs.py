@@ -12,7 +12,7 @@ PROGRAM = """
     import drumline as dl
     from drumline.training import api
     from drumline.training.collectives import group
-    from drumline.training.loader import service
+    from drumline.training.loader import batches, service
 
     has_hubs, has_text, gate = sys.argv[1] == "True", sys.argv[2] == "True", sys.argv[3:]
 
@@ -49,6 +49,8 @@ PROGRAM = """
                 if count == most:
                     break
 
+        if has_hubs:  # So a batch is made early only during a wait for the network.
+            batches.MOST_AT_ONCE = 1
         for epoch in gang.epochs(4):
             for batch in epoch.batches(37):
                 if gate and gang.step == 25 and gang.rank == 0:
@@ -56,14 +58,14 @@ PROGRAM = """
                     while not os.path.exists(gate[0]):
                         time.sleep(0.02)
                 use(batch)
-                prepared += gang._parts.rows.loaders["data"]._batches._prepared is not None
+                prepared += bool(gang._parts.rows.loaders["data"]._batches._made)
                 if gang.step % 17 == 3:
                     validate(most=gang.step % 3)
                     state[3] += sum(gang.all_gather(digest(batch))) / gang.broadcast(gang.rank + 1, root=5)
                 if (epoch.index, gang.step) in [(1, 100), (2, 167)]:  # Mid-epoch, and at the last batch.
                     break
             validate(most=None)
-        assert isinstance(gang._group.exchange, group.RelayExchange) == has_hubs == (prepared > 0)
+        assert isinstance(gang._group.exchange, group.RelayExchange) == has_hubs and prepared
         return state.tolist()
 
     options = {"workers": 8, "name": "run", "checkpoint_every": 10}

@@ -3,7 +3,8 @@
 import contextlib
 from collections import deque
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, takewhile
+from typing import Any
 
 from drumline.rpc.channel import Channel
 from drumline.runtime.context import current_worker
@@ -15,6 +16,7 @@ from drumline.training.loader.reader import EpochEnd, Recipient, RowBatch, RowRe
 from drumline.training.loader.resizing import Resizes, batches_before, rows_before
 
 BUFFERS_AHEAD = 6
+MOST_AT_ONCE, MOST_BYTES_AT_ONCE = 16, 2**19  # Batches that are made together.
 READ_AHEAD_SHARE = 1 / 4  # The most of a store that its members' reading ahead may fill.
 
 
@@ -39,27 +41,40 @@ class Batches:
         ahead.near_bytes, ahead.most_bytes = BUFFERS_AHEAD * buffer_bytes, most_ahead_bytes
         ahead.takes_spares = reader.epochs is not None
         self._making = self._make(reader.row // size, start_step)
-        self._prepared: RowBatch | Exception | None = None
+        self._made: deque[Any] = deque()  # Each is a `RowBatch`, or the error that came in its place.
         self._may_wait = True
 
     def __iter__(self) -> Iterator[Arrays]:
-        while batch := self._prepared or next(self._making, None):
-            self._prepared = None
-            if isinstance(batch, Exception):
+        made = self._made
+        while made or self._make_several():
+            if isinstance(batch := made.popleft(), Exception):
                 raise batch
-            self.rows = batch.length
-            yield batch.arrays
+            self.rows, arrays = batch
+            yield arrays
 
     def prepare(self) -> Arrays | None:
-        """Make the next batch now, if its rows are here. An error is kept until that batch is due."""
-        if self._prepared is None:
-            self._may_wait = False
-            try:
-                self._prepared = next(self._making, None)
-            except Exception as error:
-                self._prepared = error
-            self._may_wait = True
-        return self._prepared.arrays if isinstance(self._prepared, RowBatch) else None
+        """Make the next batch now, if its rows are here."""
+        if not self._made:
+            self._make_ready(1)
+        return self._made[0].arrays if self._made and isinstance(self._made[0], RowBatch) else None
+
+    def _make_several(self) -> bool:
+        """A step evicts this code from the caches, so the first batch costs several times what the next do."""
+        if not (first := next(self._making, None)):
+            return False
+        self._made.append(first)
+        size = max(self._reader.ahead.batch_bytes, sum([each.nbytes for each in first.arrays.values()]), 1)
+        self._make_ready(min(MOST_AT_ONCE, MOST_BYTES_AT_ONCE // size) - 1)
+        return True
+
+    def _make_ready(self, count: int) -> None:
+        """Only of rows that are here. An error is kept until its batch is due."""
+        self._may_wait = False
+        try:
+            self._made.extend(takewhile(bool, islice(self._making, max(count, 0))))
+        except Exception as error:
+            self._made.append(error)
+        self._may_wait = True
 
     def _make(self, step: int, start_step: int) -> Iterator[RowBatch | None]:
         """Yields None where it would have to wait and may not. Batches before `start_step` are dropped."""
