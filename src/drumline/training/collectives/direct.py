@@ -57,8 +57,9 @@ class DirectExchange:
         if self._size == 1:
             target[:] = source
             return flags
-        for part, instructions, links in self._segments(source.itemsize, len(source)):
-            buffers = source[part], target[part], self._scratch, self._shared
+        for part, instructions, links in (segments := self._segments(source.itemsize, len(source))):
+            vectors = (source, target) if len(segments) == 1 else (source[part], target[part])
+            buffers = *vectors, self._scratch, self._shared
             flags = _loop.run(instructions, links, stamp, flags, combiner, buffers, spin_s)
         return flags
 

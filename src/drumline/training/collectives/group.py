@@ -103,9 +103,10 @@ class CollectiveGroup:
     def all_reduce(self, array: ArrayLike, op: str = "sum", out: Array | None = None) -> Array:
         given = np.asarray(array, order="C")
         call, combiner = self._describe(op, given.dtype, given.shape)
-        result = np.empty_like(given) if out is None else _usable_output(given, out)
-        self.reduce(call, combiner, given.ravel(), result.ravel())
-        return self._deliver(result, op, out)
+        result = np.empty(given.shape, given.dtype) if out is None else _usable_output(given, out)
+        vectors = (given, result) if given.ndim == 1 else (given.ravel(), result.ravel())
+        self._call_now(self.exchange.reduce, call, combiner, *vectors)
+        return result if out is None and op != "mean" else self._deliver(result, op, out)
 
     def all_reduce_async(
         self, array: ArrayLike, op: str, out: Array | None, then: Callable[[Array], object]
@@ -158,11 +159,11 @@ class CollectiveGroup:
         self.mesh_call = self.calls + 1
         self._agree(self._wait_in(carry_out, self.begin_call() + call, self.flags))
 
-    def begin_call(self, call: bytes = b"") -> bytes:
-        """Returns its stamp, or with no `call` the first part of that."""
+    def begin_call(self) -> bytes:
+        """Returns the first part of its stamp."""
         if self.background.is_busy:
             self.background.finish()
-        return self._stamp(call)
+        return self._stamp(b"")
 
     def collect(self, relay: RelayExchange) -> tuple[bytes, Array]:
         """End a call whose offers were made to the relay itself. Returns the stamp and the result's bytes."""
@@ -192,7 +193,9 @@ class CollectiveGroup:
         return POSITION.pack(self.generation, self.epoch, self.batch, self.calls) + call
 
     def _call_now(self, method: Callable[..., int], call: bytes, *arguments: Any) -> None:
-        if flags := self._wait_in(method, self.begin_call(call), self.flags, *arguments):
+        if self.background.is_busy:
+            self.background.finish()
+        if flags := self._wait_in(method, self._stamp(call), self.flags, *arguments):
             self._agree(flags)
         if self.log.begun:
             self._log(arguments[-1])
@@ -206,7 +209,8 @@ class CollectiveGroup:
         try:
             return method(*arguments, waiting.spin_s, self._on_long_wait)
         finally:
-            waiting.unbind()
+            if waiting.allowed_cores:
+                waiting.unbind()
             self._blocked_s += perf_counter() - started
 
     def _agree(self, flags: int) -> None:

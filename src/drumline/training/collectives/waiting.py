@@ -20,7 +20,7 @@ class Waiting:
         self._cores_each = usable_cores() / len(neighbours)
         self._processes = 1  # In which each member computes.
         self._batch_bytes: int | None = None  # If they come over a slow network.
-        self._allowed_cores: set[int] | None = None  # While it is bound to one.
+        self.allowed_cores: set[int] | None = None  # While it is bound to one.
         self.spin_s = self._choose_spin_s()
 
     def expect_helpers(self, processes: int) -> None:
@@ -48,14 +48,14 @@ class Waiting:
         waits for the second. Ranks that share slots may even leave one idle.
         With cores to spare that is rare, and another gang may be on the same ones.
         """
-        if self.spin_s == BRIEF_SPIN_S and self._allowed_cores is None:
+        if self.spin_s == BRIEF_SPIN_S and self.allowed_cores is None:
             allowed, place = os.sched_getaffinity(0), self._place * self._processes + helper
             if len(allowed) > 1 and len(allowed) / 2 < self._neighbours * self._processes <= 2 * len(allowed):
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
                     os.sched_setaffinity(0, [sorted(allowed)[place % len(allowed)]])
-                    self._allowed_cores = allowed
+                    self.allowed_cores = allowed
 
     def unbind(self) -> None:
-        if self._allowed_cores:
-            os.sched_setaffinity(0, self._allowed_cores)
-            self._allowed_cores = None
+        if self.allowed_cores:
+            os.sched_setaffinity(0, self.allowed_cores)
+            self.allowed_cores = None
