@@ -4,6 +4,7 @@ import mmap
 import os
 import pickle
 import struct
+from array import array
 from collections.abc import Callable, Iterator, Mapping
 from functools import lru_cache
 from math import prod
@@ -15,7 +16,7 @@ from xxhash import xxh3_64_intdigest
 from drumline.errors import GangFailedError
 from drumline.system.cgroups import usable_cores
 from drumline.training.collectives import _atomics
-from drumline.training.collectives._loop import combine
+from drumline.training.collectives._loop import combine_tree
 from drumline.training.collectives.exchange import Array, Combiner
 from drumline.training.collectives.relay.board import SEGMENT_BYTES
 from drumline.training.collectives.stamp import CALL, OTHER_CONSTANTS, Call
@@ -138,8 +139,8 @@ class PieceTable:
     def finish(self, shelf: Shelf, piece: Piece, call: bytes, result: Array, seconds: float) -> bool:
         """Returns True if this was the last of its batch. `call` describes the result."""
         member, number, count, _ = piece
-        at = self._cells_at + (member * MOST_PIECES + number) * MOST_RESULT_BYTES
-        self._memory[at : at + result.nbytes] = result.data
+        at = self._cell_at(member, number)
+        self._memory[at : at + result.nbytes] = result  # type: ignore[call-overload]
         at = self._call_at(member, number)
         self._memory[at : at + CALL.size] = call
         # A single long piece says little: the core may be sound again.
@@ -154,25 +155,20 @@ class PieceTable:
         _atomics.wait_until(self._memory, self._line(self._member, shelf) + _DONE, count, spin_s)
 
     def call_of(self, member: int, count: int) -> bytes:
-        starts = [self._call_at(member, number) for number in range(count)]
-        call, *others = {self._memory[at : at + CALL.size] for at in starts}
+        lines = self._memory[self._call_at(member, 0) : self._call_at(member, count)]
+        if lines == lines[:_LINE] * count:
+            return lines[: CALL.size]
+        call, *others = {lines[at : at + CALL.size] for at in range(0, len(lines), _LINE)}
         if any(Call.unpack(each).root != Call.unpack(call).root for each in others):
             raise GangFailedError(OTHER_CONSTANTS)
-        if others:
-            raise GangFailedError("map_reduce's function must return the same shape and type for every piece")
-        return call
+        raise GangFailedError("map_reduce's function must return the same shape and type for every piece")
 
     def flags_of(self, shelf: Shelf, member: int) -> int:
         return int(_ABOUT_ROWS.unpack_from(self._memory, self._line(member, shelf) + _ABOUT)[2])
 
     def add_up(self, member: int, count: int, combiner: Combiner, out: Array) -> None:
         """From the first piece to the last. `out` is of bytes."""
-        total, *others = (cell[: len(out)] for cell in self._cells[member][:count])
-        if not others:
-            out[:] = total
-        for other in others:
-            combine(combiner, total, other, out)
-            total = out
+        combine_tree(combiner, _in_a_row(count), self._memory, self._cell_at(member, 0), out)
 
     def _pieces(
         self, shelf: Shelf, form: Form, piece_rows: int, state: Callable[[], int] | None
@@ -225,6 +221,9 @@ class PieceTable:
     def _line(self, member: int, shelf: Shelf) -> int:
         return self._lines_at + (member * SHELVES + shelf.number) * _LINE
 
+    def _cell_at(self, member: int, number: int) -> int:
+        return self._cells_at + (member * MOST_PIECES + number) * MOST_RESULT_BYTES
+
     def _call_at(self, member: int, number: int) -> int:
         return self._calls_at + (member * MOST_PIECES + number) * _LINE
 
@@ -235,6 +234,13 @@ def cut(rows: int, piece_rows: int) -> tuple[int, int]:
     count = min(-(-rows // piece_rows), MOST_PIECES) or 1
     length = -(-rows // count)
     return -(-rows // length) if rows else 1, length
+
+
+@lru_cache(MOST_PIECES)
+def _in_a_row(count: int) -> bytes:
+    """The steps by which `combine_tree` adds so many cells, from the first to the last."""
+    later = (step for number in range(1, count) for step in (number * MOST_RESULT_BYTES, -1))
+    return array("q", [0, *later]).tobytes()
 
 
 def _piece_of(columns: Rows, member: int, number: int, count: int, length: int) -> Piece:

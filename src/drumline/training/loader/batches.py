@@ -59,7 +59,7 @@ class Batches:
         return self._made[0].arrays if self._made and isinstance(self._made[0], RowBatch) else None
 
     def _make_several(self) -> bool:
-        """A step evicts this code from the caches, so the first batch costs several times what the next do."""
+        """A step evicts this code from the caches, so the first batch costs far more than the next."""
         if not (first := next(self._making, None)):
             return False
         self._made.append(first)

@@ -6,6 +6,7 @@ Each call then adds them to running digests, which the ranks compare before a sn
 
 import contextlib
 from collections.abc import Callable, Collection, Iterator, Mapping
+from functools import partial
 from types import CellType, FunctionType
 from typing import Any
 
@@ -30,6 +31,9 @@ class Inputs:
 
     def __init__(self) -> None:
         self.running: dict[Path, int] = {}
+        # The steps to them, each from the result of an earlier one, and which of those each path ends with.
+        self._way: list[tuple[int, Any]] = []
+        self._ends: list[int] = []
         self._large: dict[Path, Any] = {}  # As the last call had them, until they have been compared.
 
     def forget_large(self) -> None:
@@ -56,14 +60,20 @@ class Inputs:
         self.running = {
             path: self.running.get(path, 0) for path, each in zip(fit, is_read, strict=True) if each
         }
+        starts = dict.fromkeys(
+            [(), *(path[:end] for path in self.running for end in range(1, len(path) + 1))]
+        )
+        numbers = {path: number for number, path in enumerate(starts)}
+        self._way = [(numbers[path[:-1]], path[-1]) for path in starts if path]
+        self._ends = [numbers[path] for path in self.running]
 
     def note_call(self, roots: Mapping[str, Any], result_bytes: int) -> None:
         left, running, self._large = max(DIGESTED_BYTES, result_bytes), self.running, {}
-        above: tuple[Path, Any] = (), roots  # Neighbours often have one holder.
-        for path, digest in running.items():
-            if path[:-1] != above[0]:
-                above = path[:-1], _at(roots, path[:-1])
-            value = _at(above[1], path[-1:])
+        found: list[Any] = [roots]
+        for holder, step in self._way:
+            found.append(_behind(found[holder], step))
+        for (path, digest), at in zip(running.items(), self._ends, strict=True):
+            value = found[at]
             if (size := value.nbytes if _is_numbers(value) else 0) > left:
                 self._large[path] = value
             else:
@@ -162,26 +172,25 @@ def _digest(value: Any, seed: int) -> int:
     return xxh3_64_intdigest(text.encode(errors="replace"), seed)
 
 
-def _at(obj: Any, path: Path) -> Any:
-    """None if the path leads nowhere now. It runs in every call, so the usual steps come first."""
+def _behind(obj: Any, step: Any) -> Any:
+    """None if the step leads nowhere now. It runs in every call, so the usual ones come first."""
     try:
-        for step in path:
-            if (cls := type(obj)) is CellType:
-                obj = obj.cell_contents
-            elif cls is FunctionType and step in (names := obj.__code__.co_freevars):
-                obj = obj.__closure__[names.index(step)]
-            elif cls in (dict, list, tuple) and type(step) is not tuple:
-                obj = obj[step]
-            elif type(step) is tuple:
-                obj = list(contents(obj, kind_of(obj)).values())[step[1]]
-            elif step in (held := getattr(obj, "__dict__", ())) and not isinstance(obj, dict):
-                obj = held[step]  # type: ignore[call-overload]
-            else:
-                held = contents(obj, kind := kind_of(obj))
-                obj = held[step] if step in held else behind(obj, kind)[step]
+        if type(step) is tuple:
+            return list(contents(obj, kind_of(obj)).values())[step[1]]
+        if (cls := type(obj)) is tuple or cls is list or cls is dict:
+            return obj[step]
+        if cls is CellType:
+            return obj.cell_contents
+        if cls is FunctionType and step in (names := obj.__code__.co_freevars):
+            return obj.__closure__[names.index(step)]
+        if cls is partial and step in ("args", "func", "keywords"):
+            return getattr(obj, step)
+        if step in (held := getattr(obj, "__dict__", ())) and not isinstance(obj, dict):
+            return held[step]
+        held = contents(obj, kind := kind_of(obj))
+        return held[step] if step in held else behind(obj, kind)[step]
     except (LookupError, TypeError, ValueError):
         return None
-    return obj
 
 
 def dotted(path: Path) -> str:

@@ -3,7 +3,7 @@
 import pickle
 import warnings
 from collections.abc import Container
-from functools import partial
+from functools import lru_cache, partial
 from operator import is_
 from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
@@ -127,11 +127,12 @@ class Reader:
         self.digest.update(data)
 
     def add_array(self, array: Any) -> None:
-        self.spend(array.nbytes if arrays.is_dense(array) else array.numel())
         if isinstance(array, np.ndarray) and array.dtype.kind in "biufc":
-            self.digest.update(f"{array.dtype.str}{array.shape}".encode())
+            self.spend(array.nbytes)
+            self.digest.update(_described(array.dtype, array.shape))
             self.digest.update(np.ascontiguousarray(array))  # type: ignore[arg-type]
         else:
+            self.spend(array.nbytes if arrays.is_dense(array) else array.numel())
             self.digest.update(f"{array.dtype}{array_digest(array)}".encode())
 
     def add_pickle(self, obj: Any, is_tree: bool = False) -> None:
@@ -144,3 +145,8 @@ class Reader:
                 pickler.dump(obj)
         except Exception as error:  # A library's pickle may raise anything.
             raise UnreadableError from error
+
+
+@lru_cache(256)
+def _described(dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+    return f"{dtype.str}{shape}".encode()

@@ -13,7 +13,7 @@ from types import CodeType
 from typing import Any, NamedTuple
 
 import numpy as np
-from xxhash import xxh3_64, xxh32_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest, xxh32_intdigest
 
 from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import COMBINERS, Array, Combiner
@@ -391,6 +391,8 @@ class MapReduce:
             result = fn(rows)
         finally:
             self.is_computing = False
+        if type(result) is np.ndarray and result.flags.c_contiguous:
+            return result
         return np.array(None) if isinstance(result, tuple | dict) else np.asarray(result, order="C")
 
     def _shelf_for(self, batch: Rows) -> tuple[Shelf, _Shelved]:
@@ -465,10 +467,12 @@ def _check_unchanged(batch: Rows, digest: int | None) -> None:
 
 
 def _digest_of(batch: Rows) -> int:
-    digest = xxh3_64()
+    digest = 0
     for column in batch.values():
-        digest.update(pickle.dumps(column) if column.dtype.hasobject else column.ravel().view(np.uint8).data)
-    return digest.intdigest()
+        if column.dtype.kind not in "biuf" or not column.flags.c_contiguous:
+            column = pickle.dumps(column) if column.dtype.hasobject else column.tobytes()  # type: ignore[assignment]
+        digest = xxh3_64_intdigest(column, digest)  # type: ignore[arg-type]
+    return digest
 
 
 @lru_cache(64)
