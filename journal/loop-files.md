@@ -43,6 +43,15 @@ Medians of 1,000 steps with one rank, in three alternating runs of each release,
 
 Files in `gang.folder` or `unchecked` are never asked about.
 
-## What is still missed
+## What was missed at first
 
-The README lists it. [A later check](thirty-programs.md) closed native tests of a removed file, and a child's files under Yama.
+[A later check](thirty-programs.md) closed native tests of a removed file, and a child's files under Yama. Four more gaps were closed after that.
+
+| Gap | Rule | What lost |
+|---|---|---|
+| A changed file's size and times | The supervisor answers `stat`, and a log's `tell`, with what they would have been. Checkpoints hold those, and the driver knows by how much each file differs, so every rank gets the same answer | Cutting a log back needs no answers, but takes the lines of any other program that appends to it. Refusing the test would refuse `exists`, which is the same call |
+| Files directly in `/dev/shm` | Only what `shm_open` opens, which its `O_NOFOLLOW` shows, and semaphores are memory | Watching all would store a note for each batch of a `DataLoader` |
+| Set-up writes other contents at a restart | The first checkpoint has a digest of each file that set-up wrote. If one differs, no rank's loop may read it | Putting the contents back would copy any download into every checkpoint. Refusing every difference would stop a run for a time in `config.json` that nothing reads |
+| A run from the backup has no notes | It stops at a test that finds a file which has changed since the checkpoint's loop began. Reads and listings need nothing, since the first run refused those | Notes in the backup would have to be written before each new file, so its outage would stop training. Written later, they would miss the last seconds. Stopping at an absent file too refused every loop that looks for a `STOP` file, so a file that was there before the run, and that lost steps removed, stays removed |
+
+Only a restart of a run that has changed a file has `stat` in its filter.

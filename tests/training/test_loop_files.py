@@ -4,12 +4,14 @@ import contextlib
 import ctypes
 import errno
 import logging
+import multiprocessing
 import os
 import shutil
 import sqlite3
 import subprocess
 import sys
 import tempfile
+from multiprocessing.shared_memory import SharedMemory
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -288,18 +290,60 @@ def test_the_code_below_the_loop_may_remove_what_the_loop_read(tmp_path):
     assert each_step(tmp_path, read, lambda *_: shutil.rmtree(staged)) == ["a"] * 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a test of a path is no read")
-def test_the_size_of_a_log_is_what_it_first_was(tmp_path):
-    act = lambda gang, top: append(top / "log", gang.generation) or (top / "log").stat().st_size  # noqa: E731
-    with contextlib.suppress(dl.GangFailedError):
-        assert each_step(tmp_path, act) == [*range(2, 26, 2)]
+def told(path):
+    with open(path, "a") as file:
+        return file.tell()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like memory that processes share")
-def test_a_file_directly_in_dev_shm_is_watched(tmp_path):
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file, contextlib.suppress(dl.GangFailedError):
+def by_descriptor(path):
+    with open(path, "a") as file:
+        return os.fstat(file.fileno()).st_size
+
+
+SIZES = [
+    os.path.getsize,
+    told,
+    by_descriptor,
+    lambda path: int(subprocess.check_output(["stat", "-c%s", path])),
+]
+
+
+@pytest.mark.parametrize("line", [lambda gang: gang.generation, lambda gang: "."], ids=["new", "repeated"])
+def test_the_size_of_a_log_is_what_it_first_was(tmp_path, line):
+    act = lambda gang, top: append(top / "log", line(gang)) or {each(top / "log") for each in SIZES}  # noqa: E731
+    assert each_step(tmp_path, act) == [{size} for size in range(2, 26, 2)]
+
+
+def test_another_rank_sees_the_size_and_time_that_it_first_saw(tmp_path):
+    def act(gang, top):
+        if not gang.rank and gang.step in (1, 6):
+            (top / "saved").write_text("." * gang.step)
+            os.utime(top / "saved", (0, gang.step))
+        if not gang.rank and gang.step == 5:
+            (top / "old").write_text("new")
+            os.utime(top / "old", (0, 5))
+        gang.barrier()
+        found = gang.step and [
+            (each.st_size, each.st_mtime) for each in map(os.stat, [top / "saved", top / "old"])
+        ]
+        return gang.all_gather(found)[1]
+
+    (tmp_path / "old").touch(), os.utime(tmp_path / "old", (0, 2))
+    expected = [0] + [[(1, 1), (0, 2)]] * 4 + [[(1, 1), (3, 5)]] + [[(6, 6), (3, 5)]] * 6
+    assert each_step(tmp_path, act, workers=2) == expected
+
+
+def test_a_file_directly_in_dev_shm_is_watched_and_shared_memory_is_not(tmp_path):
+    def share(gang, top):
+        with contextlib.closing(block := SharedMemory(create=True, size=1)), multiprocessing.Lock():
+            SharedMemory(block.name).close()
+            block.unlink()
+
+    assert each_step(tmp_path, share) == []
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         path = Path(file.name)
-        assert each_step(tmp_path, lambda *_: path.write_text(path.read_text() + ".")) == [*range(1, 13)]
+        with pytest.raises(dl.GangFailedError, match=f"reads and changes {path}"):
+            each_step(tmp_path, lambda *_: path.write_text(path.read_text() + "."), crashes=False)
 
 
 @pytest.mark.parametrize("saves", [{2}, {2, 5}, {2, 5, 9}])
@@ -419,13 +463,19 @@ def test_so_is_one_of_a_run_that_a_task_drives(tmp_path):
     assert sorted(os.listdir(tmp_path)) == [".done.lost", "done"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup lacks the notes on files")
-def test_a_marker_is_set_aside_in_a_run_from_the_backup(tmp_path, monkeypatch):
+def test_a_run_from_the_backup_stops_at_a_marker_until_it_is_told_to_go_on(tmp_path, monkeypatch):
+    real_open, act = FileNotes.open, once_for(Path.touch)
     monkeypatch.setattr(FileNotes, "_store", AsyncMock())
     with pytest.raises(dl.GangFailedError):
-        each_step(tmp_path, once_for(Path.touch), max_restarts=0)
+        each_step(tmp_path, act, max_restarts=0)
     (tmp_path / "mended").touch()
-    assert each_step(tmp_path, once_for(Path.touch), resume=True) == [5]
+    monkeypatch.setattr(FileNotes, "open", lambda notes, run, _: real_open(notes, run, True))
+    with pytest.raises(dl.GangFailedError, match=r"tests \S*mended, .*backup.*'lost files'"):
+        each_step(tmp_path, act, resume=True)
+    with pytest.raises(dl.GangFailedError, match=r"tests \S*done, "):
+        each_step(tmp_path, act, resume=True, unchecked=[tmp_path / "mended"])
+    (tmp_path / "done").rename(tmp_path / "aside")
+    assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
 
 
 def test_a_child_whose_paths_cannot_be_read_is_refused(monkeypatch):

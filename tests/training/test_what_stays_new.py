@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import importlib
 import os
 import sys
 import threading
@@ -15,7 +16,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.training.member.set_up import declared, libraries, process
+from drumline.training.member.set_up import declared, process
 from drumline.training.member.set_up.record import compare, record_of
 from tests.training.programs import crash_once_saved
 from tests.training.test_first_set_up import holding_drawn_rows, restarted, train
@@ -318,23 +319,36 @@ def test_a_pipes_descriptor_does_not_come_back():
         train(fit, "pipe", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gang.folder's contents are saved")
-def test_a_file_that_set_up_writes_has_its_first_contents(tmp_path):
+@pytest.mark.parametrize("texts", ["aa", "ab", " b"], ids=["alike", "unlike", "only at the restart"])
+def test_a_file_that_set_up_writes_has_its_first_contents_or_is_not_read(tmp_path, texts):
     def fit(gang):
-        (tmp_path / "f").write_text(str(gang.generation))
+        if not gang.rank and texts[gang.generation] != " ":
+            (tmp_path / "f").write_text(texts[gang.generation])
+            (tmp_path / "unread").write_text(str(gang.generation))
         for epoch in gang.epochs(1):
-            for _ in epoch.batches(10):
-                crash_once_saved(gang, "written", 4)
-                seen = (tmp_path / "f").read_text()
+            for _ in epoch.batches(5):
+                gang.barrier()
+                crash_once_saved(gang, tmp_path.name, 4)
+                seen = gang.rank and gang.generation and (tmp_path / "f").read_text()
         return seen
 
-    with contextlib.suppress(dl.ResumeError):
-        assert train(fit, "written", 1).values == ["0"]
+    (tmp_path / "f").write_text("a")
+    refusal = pytest.raises(
+        dl.GangFailedError, match=r"reads \S*/f, to which set-up has given other contents"
+    )
+    with contextlib.nullcontext() if texts == "aa" else refusal:
+        assert train(fit, tmp_path.name, 2).values[1] == "a"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first start has no value to compare")
-def test_a_setting_of_a_library_that_the_first_set_up_had_not_imported_is_compared():
-    assert libraries.changes({}, {"torch.dtype": "torch.float64"})
+@pytest.mark.parametrize("sets", [(None, False), (None, True), (True, None)])
+def test_a_library_that_only_one_set_up_imports_counts_with_its_defaults(sets):
+    def make(is_finite):
+        if is_finite is not None:
+            importlib.import_module("sklearn").set_config(assume_finite=is_finite)
+
+    refusal = pytest.raises(dl.ResumeError, match=r"sklearn\.config was \{'assume_finite'")
+    with refusal if True in sets else contextlib.nullcontext():
+        resumed(f"imported {sets}", make, *sets)
 
 
 def test_a_misspelt_declaration_is_refused():

@@ -95,7 +95,7 @@ AND_64(CHANGES, truncate) AND_64(CHANGES, ftruncate)
 AND_64(CHANGES, stat) AND_64(CHANGES, lstat) AND_64(CHANGES, fstat) AND_64(CHANGES, fstatat) CHANGES(statx)
 AND_64(CHANGES, __xstat) AND_64(CHANGES, __lxstat) AND_64(CHANGES, __fxstat) AND_64(CHANGES, __fxstatat)
 CHANGES(access) CHANGES(faccessat) CHANGES(eaccess) CHANGES(euidaccess) MAKES(fdopendir)
-CHANGES(shm_open) CHANGES(shm_unlink) CHANGES(sem_unlink)
+AND_64(HANDLES, lseek) CHANGES(shm_open) CHANGES(shm_unlink) CHANGES(sem_unlink)
 HANDLES(signal) HANDLES(__sysv_signal) HANDLES(sigset) CHANGES(siginterrupt)
 CHANGES(sigaction) CHANGES(setsid) CHANGES(setpgid) CHANGES(setpgrp)
 

@@ -43,6 +43,8 @@ _NUMBERS = {
     "symlinkat": (266, 36),
     "stat": (4, None),
     "lstat": (6, None),
+    "fstat": (5, 80),
+    "lseek": (8, 62),
     "newfstatat": (262, 79),
     "statx": (332, 291),
     "access": (21, None),
@@ -89,6 +91,7 @@ _UNREACHABLE = (
     "Use a dynamically linked build, or set kernel.yama.ptrace_scope to 0."
 )
 SUCCEED = -1  # As an answer: the call is not made, and returns 0.
+RETURN_ZERO = -16  # Likewise. Subtract a number from it, and the call returns that.
 _libc = ctypes.CDLL(None, use_errno=True)
 
 _Rules = list[tuple[int, int, int, int]]
@@ -394,5 +397,6 @@ def receive(listener: int) -> Question:
 
 def answer(listener: int, id: int, errno: int = 0) -> None:
     """Let the call go on, fail it with that error, or `SUCCEED`."""
+    value = max(RETURN_ZERO - errno, 0)
     with contextlib.suppress(OSError):
-        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, 0, -max(errno, 0), 0 if errno else _CONTINUE))
+        fcntl.ioctl(listener, _SEND, _ANSWER.pack(id, value, -max(errno, 0), 0 if errno else _CONTINUE))

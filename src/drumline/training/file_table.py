@@ -19,12 +19,34 @@ class Turn(NamedTuple):
     is_below: bool  # The loop is over.
 
 
+class Status(NamedTuple):
+    """Of a file. The greater of two is the later."""
+
+    changed_ns: int
+    size: int
+
+
+class Shift(NamedTuple):
+    """A file keeps what lost steps wrote, but a test of it gets the size and time that it would have had."""
+
+    shown: Status
+    found: Status
+    inode: int  # Machines may each have a file of that name.
+
+    def applied_to(self, now: Status) -> Status:
+        if now.size < self.found.size:  # It has been emptied through its descriptor.
+            return now
+        changed_ns = self.shown.changed_ns if now == self.found else now.changed_ns
+        return Status(changed_ns, self.shown.size + now.size - self.found.size)
+
+
 class Use(NamedTuple):
     kind: Kind
     name: str
     size: int | None = None  # As a change found it, or None if there was no such file.
     source: str = ""  # An earlier step's file that is renamed to this one.
     is_folder: bool = False
+    changed_ns: int = 0  # As `size` is.
 
 
 class Note(NamedTuple):
@@ -60,10 +82,14 @@ class FileTable:
         self._rejoined: set[int] = set()  # The ranks that have named their saved files, in this generation.
         self._saved: set[str] = set()  # Those files, and the folders above them.
         self._touched: set[str] = set()  # By this generation.
+        self._shifts: dict[str, dict[int, Shift]] = {}  # By name and rank.
+        self._rewritten: set[str] = set()  # With other contents, by this generation's set-up.
+        self.is_from_backup = False  # Which has no notes.
 
     def begin_generation(self, generation: int) -> None:
         self._generation, self._noted = generation, set()
         self._rejoined, self._saved, self._touched = set(), set(), set()
+        self._shifts, self._rewritten = {}, set()
         self._changes = dict.fromkeys(self._changes, _Change())
         self._read -= self._changes.keys()  # The code below the loop has removed those.
 
@@ -91,11 +117,40 @@ class FileTable:
                 saved.add(note.use.name)
             elif note.use.name not in saved:
                 kept.append(note)
-        self.notes = kept[::-1]
+        self.notes = kept[::-1] or self.notes[-1:]  # That one tells a new driver that the loop changes files.
+
+    def outlook(self) -> tuple[bool, bool]:
+        """Whether a new member's tests of paths may need answers, and whether the run is from the backup."""
+        return bool(self._changes), self.is_from_backup
+
+    def shift(self, rank: int, shifts: dict[str, Shift]) -> None:
+        for name, each in shifts.items():
+            self._shifts.setdefault(name, {})[rank] = each
+
+    def shifted(self) -> set[str]:
+        return set(self._shifts)
+
+    def shown(self, name: str, inode: int, now: Status) -> Status:
+        shifts = [each for each in self._shifts.get(name, {}).values() if each.inode == inode]
+        return max(shifts).applied_to(now) if shifts else now
+
+    def on_cut(self, rank: int, name: str, size: int) -> None:
+        """A log has lost that many repeated bytes, for which those of lost steps now stand."""
+        if each := self._shifts.get(name, {}).get(rank):
+            self._shifts[name][rank] = each._replace(found=each.found._replace(size=each.found.size - size))
+
+    def on_rewritten(self, names: list[str]) -> str:
+        """Set-up has given them other contents than at first. Returns a refusal if the loop has read one."""
+        self._rewritten.update(names)
+        return next((_refusal_of_rewritten(name) for name in names if name in self._read), "")
+
+    def is_known(self, name: str) -> bool:
+        """Whether it is as saved steps or this generation left it."""
+        return name in self._saved or name in self._touched
 
     def changed(self) -> tuple[set[str], set[str]]:
         """The files, and their folders."""
-        return set(self._changes), set(self._changed_folders)
+        return self._changes.keys() | self._rewritten, set(self._changed_folders)
 
     def is_saved(self, name: str) -> tuple[bool, int]:
         """Whether saved steps wrote it or a file in it, and how many ranks have told of theirs."""
@@ -130,6 +185,8 @@ class FileTable:
                 return Verdict(refusal_of("list", use.name))
             self._listed.add(use.name)
         elif not change:
+            if use.name in self._rewritten:
+                return Verdict(_refusal_of_rewritten(use.name))
             self._read.add(use.name)
         elif turn.is_below and (change.replaced_in or change.digest is not None):
             return Verdict(digest=change.digest)
@@ -140,6 +197,8 @@ class FileTable:
     def _change(self, turn: Turn, use: Use) -> None:
         name, before = use.name, self._changes.get(use.name)
         is_fresh = before is not None and before.replaced_in == turn[:2]
+        if use.kind != "change" or use.source:
+            self._shifts.pop(name, None)
         if not is_fresh and (
             use.size is None or use.kind == "remove" or (name, turn.rank) not in self._noted
         ):
@@ -170,6 +229,14 @@ def refusal_of(kind: Kind, name: str) -> str:
         f"the training loop both {did} {name or '.'}, so after a restart it could see what lost steps left. "
         "Keep it in gang.folder, which is saved with each checkpoint. If its contents do not matter to the "
         f"result, pass unchecked=[{name or '.'!r}] to train, or a folder above it"
+    )
+
+
+def _refusal_of_rewritten(name: str) -> str:
+    return (
+        f"the training loop reads {name}, to which set-up has given other contents than when the run began. "
+        f"Keep it in gang.folder, or write it alike at every start. If the difference does not matter to the "
+        f"result, pass unchecked=[{name!r}] to train. The checkpoint is kept"
     )
 
 

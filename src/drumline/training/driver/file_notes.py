@@ -22,11 +22,12 @@ class FileNotes:
         self._pages = 0  # That the controller may have.
         self._lock = asyncio.Lock()
 
-    async def open(self, run: str) -> None:
+    async def open(self, run: str, is_from_backup: bool) -> None:
         """Take over what an earlier attempt of the job left, or the runs that this one resumes."""
         own, inherited = await self._session.leader.call(GetFileNotes(run))
         pages = (msgspec.msgpack.decode(page, type=list[Note]) for page in inherited + own if page)
         self.table = FileTable(dict.fromkeys(note for page in pages for note in page))
+        self.table.is_from_backup = is_from_backup
         self._run, self._pages, loop = run, len(own), asyncio.get_running_loop()
         await self._store()
         file_table.askers[run] = lambda *call: asyncio.run_coroutine_threadsafe(

@@ -17,7 +17,7 @@ from typing import Any
 
 from drumline.system import seccomp
 from drumline.training import file_table
-from drumline.training.file_table import Kind, Place, Turn, Use, Verdict, refusal_of
+from drumline.training.file_table import Kind, Place, Shift, Status, Turn, Use, Verdict, refusal_of
 from drumline.training.member.files import path_tests
 from drumline.training.member.files.mailbox import Mailbox, Terms
 from drumline.training.member.files.repeated_lines import RepeatedLines
@@ -30,6 +30,8 @@ CALLS = (
 FOLDER_NAME = "drumline-gang-folder-"  # Each process's `gang.folder` begins so.
 Saved = tuple[int | None, int | None]  # A file's size, or None for a folder, and its digest if it is whole.
 _CWD = "/proc/self/cwd/"
+_SHARED_MEMORY = "/dev/shm"
+_WRITES = os.O_ACCMODE | os.O_CREAT
 _NO_NAME = os.O_TMPFILE & ~os.O_DIRECTORY
 _UNREADABLE = (
     "the training loop runs {}, whose files cannot be watched, since its memory may not be read. Set "
@@ -55,13 +57,19 @@ class Judge:
         self._changed: tuple[set[str], set[str]] | None = None  # Once the driver has heard of enough reads.
         self._own: dict[str, Place | None] = {}  # What this process has changed, and where it was replaced.
         self._touched: set[str] = set()  # Since the last snapshot.
-        self._missing: dict[str, int] = {}
-        self._lines = RepeatedLines({}, self._is_alone)
+        self._missing: dict[str, Status] = {}
+        self._lines, self._shown = (
+            RepeatedLines({}, self._is_alone, self._on_cut),
+            path_tests.Shown(self._ask),
+        )
+        self._of_set_up: dict[str, int | None] = {}  # What it wrote, with the digest before a restart did.
+        self._memory: set[str] = set()  # The paths of what `shm_open` has opened.
         self._saved_files: SavedFiles | None = None  # Until the checkpoint's step has been restored.
 
-    def guard(self, terms: Terms, checkpoint: str) -> None:
+    def prepare(self, terms: Terms, checkpoint: str | None, first: dict[str, int | None]) -> None:
+        """Before set-up. `first` has the digests of the files that earlier set-ups wrote."""
         self._take(terms)
-        self._saved_files = SavedFiles(checkpoint)
+        self._saved_files, self._of_set_up = SavedFiles(checkpoint) if checkpoint else None, first
 
     def put_back(self, saved: dict[str, Saved]) -> list[str]:
         """Ends the guard. Returns the paths of those files that it has put back."""
@@ -77,17 +85,43 @@ class Judge:
         return paths
 
     def begin(
-        self, terms: Terms, missing: dict[str, int], logs: dict[str, int], open_files: dict[str, int]
+        self, terms: Terms, missing: dict[str, Status], logs: dict[str, int], open_files: dict[str, int]
     ) -> None:
         """`missing` has the files that should be there, and `logs` the logs, with their saved sizes."""
         self._take(terms)
         self._missing, self._is_on = missing, True
         self._lines = RepeatedLines(
-            {terms.path_of(name): size for name, size in logs.items()}, self._is_alone
+            {terms.path_of(name): size for name, size in logs.items()}, self._is_alone, self._on_cut
         )
+        first = ((name, digest) for name, digest in self._of_set_up.items() if digest is not None)
+        watched = ((name, digest) for name, digest in first if not self._outside.match(terms.path_of(name)))
+        rewritten = [name for name, digest in watched if digest != digest_of(terms.path_of(name))]
         with self._refusing():
+            if refusal := rewritten and self._ask("on_rewritten", rewritten):
+                raise _RefusedError(refusal)
             for path, flags in open_files.items():
                 self._judge(self._opening(path, flags & (os.O_ACCMODE | os.O_APPEND)))
+
+    def digests_of_set_up(self) -> dict[str, int | None]:
+        """Call once all ranks are past set-up, since several may write one file."""
+        first = self._of_set_up.items()
+        return {name: digest or digest_of(self._terms.path_of(name)) for name, digest in first}
+
+    def shift(self, shown: dict[str, Status]) -> None:
+        """Whatever those files hold now, they are to look like that."""
+        shifts = {}
+        for name, status in shown.items():
+            with contextlib.suppress(OSError):
+                if stat.S_ISREG((found := os.lstat(self._terms.path_of(name))).st_mode):
+                    shifts[name] = Shift(status, path_tests.status_of(found), found.st_ino)
+        self._ask("shift", self._terms.rank, shifts)
+
+    def statuses(self, names: list[str]) -> dict[str, Status]:
+        found = {}
+        for name in names:
+            with contextlib.suppress(OSError):
+                found[name] = self._shown.of(name, self._terms.path_of(name))
+        return found
 
     def save(self, held: set[str]) -> dict[str, Saved | None]:
         """Of the files that have changed since the last call, or are `held` open. None if one has gone."""
@@ -116,9 +150,9 @@ class Judge:
             return errno.ENOSYS
         with self._refusing():
             try:
-                if question.call in path_tests.CALLS:
-                    return self._answer_test(question) if self._missing else 0
-                if question.call not in CALLS or not (self._is_on or self._saved_files):
+                if question.call in path_tests.CALLS or question.call in path_tests.TELLS:
+                    return self._answer_test(question) if self._is_on else 0
+                if question.call not in CALLS or not (self._is_on or self._may_matter_in_set_up(question)):
                     return 0
                 uses = list(self._uses_of(question))
             except PermissionError as error:
@@ -130,6 +164,7 @@ class Judge:
             if self._saved_files and self._spares(self._saved_files, question.call, uses):
                 return seccomp.SUCCEED
             if not self._is_on:
+                self._note_set_ups(uses)
                 return 0
             self._judge(uses)
             is_removed_again = uses and uses[0].kind == "remove" and uses[0].size is None
@@ -141,13 +176,42 @@ class Judge:
         self.leave_out(terms.outside)
         sys.path += [each for each in terms.imports if each not in sys.path]
 
+    def _may_matter_in_set_up(self, question: seccomp.Question) -> bool:
+        flags_at = {"open": 1, "openat": 2}.get(question.call)
+        return hasattr(self, "_terms") and (not flags_at or bool(question.arguments[flags_at] & _WRITES))
+
+    def _note_set_ups(self, uses: list[Use]) -> None:
+        for use in uses:
+            if use.kind in ("change", "replace") and not use.is_folder and use.name not in self._of_set_up:
+                # The first set-up has left it alone, so saved steps have read what it holds now.
+                before = digest_of(self._terms.path_of(use.name)) if self._saved_files else None
+                self._of_set_up[use.name] = before
+
     def _answer_test(self, question: seccomp.Question) -> int:
         """A file that was there at the checkpoint counts as there, until a step removes or writes it."""
-        start, given = question.take_name()
-        name = self._terms.name_of(path := _resolved(_joined(question.pid, start, given)))
-        if name not in self._missing or os.path.lexists(path) or not self._ask("is_untouched", name):
-            return 0
-        return path_tests.answer(question, self._missing[name])
+        start, given, follows = path_tests.take_subject(question)
+        subject = _joined(question.pid, start, given) if given else start
+        name = self._terms.name_of(path := _resolved(subject) if follows or not given else _entry(subject))
+        if name in self._missing and not os.path.lexists(path):
+            is_there = self._ask("is_untouched", name)
+            return path_tests.answer(question, "", self._missing[name]) if is_there else 0
+        if self._shown.has(name):
+            return path_tests.answer(question, subject, self._shown.of(name, path))
+        if given and os.path.lexists(path):
+            self._refuse_doubted(path)
+        return 0
+
+    def _refuse_doubted(self, path: str) -> None:
+        """Only tests need this, since a loop that read or listed what it changes was refused at once."""
+        terms, name = self._terms, self._terms.name_of(path)
+        if terms.doubted_from is None or not self._is_on or self._outside.match(path):
+            return
+        # Those folders were there before the loop.
+        is_of_process = any(f"{each}/".startswith(os.path.join(path, "")) for each in terms.imports)
+        if is_of_process or name in self._of_set_up or self._ask("is_known", name):
+            return
+        if os.lstat(path).st_ctime >= terms.doubted_from:
+            raise _RefusedError(path_tests.refusal_of_doubted(name))
 
     def _spares(self, files: SavedFiles, call: str, uses: list[Use]) -> bool:
         """Copies saved files that the call would overwrite. True if it should succeed without being made."""
@@ -210,13 +274,21 @@ class Judge:
             flags = _flags_of(question)
             if flags & (os.O_PATH | _NO_NAME) or self._is_outside(os.path.normpath(given).removeprefix(_CWD)):
                 return
+            if os.path.dirname(given) == _SHARED_MEMORY:
+                (self._memory.add if flags & os.O_NOFOLLOW else self._memory.discard)(given)
+            if given in self._memory:
+                return
             if not (flags & os.O_DIRECTORY and self._is_childs_import(question.pid, path)):
                 yield from self._opening(path, flags)
         elif call.startswith(("rename", "link")):
             source, target = _entry(path), _entry(_joined(question.pid, *question.take_name()))
             yield from self._moving(source, target, stays=call.startswith("link"))
+        elif given in self._memory:
+            self._memory.remove(given)
         elif not self._is_outside(path := _entry(path)):
             use = self._use("remove" if call.startswith(("unlink", "rmdir")) else "replace", path)
+            if use.size is not None and use.kind == "replace":  # It fails, which shows that it is there.
+                self._refuse_doubted(path)
             is_spared = self._saved_files and path in self._saved_files.spared
             if (use.size is None) == (use.kind == "replace") or use.name in self._missing or is_spared:
                 yield use
@@ -230,6 +302,8 @@ class Judge:
         if flags & os.O_DIRECTORY:
             yield from [Use("list", name)] * os.path.isdir(path)
             return
+        if is_there and flags & os.O_EXCL:
+            self._refuse_doubted(path)
         if is_there and (flags & os.O_EXCL or not os.path.isfile(path)):
             return
         if name in self._missing and (flags & os.O_EXCL or not flags & os.O_CREAT):
@@ -266,7 +340,10 @@ class Judge:
                 yield self._use("change", target + rest)._replace(source=name + rest)
 
     def _use(self, kind: Kind, path: str) -> Use:
-        return Use(kind, self._terms.name_of(path), _size_of(path), is_folder=_is_folder(path))
+        use = Use(kind, self._terms.name_of(path), _size_of(path), is_folder=_is_folder(path))
+        with contextlib.suppress(OSError):
+            return use._replace(changed_ns=os.lstat(path).st_mtime_ns)
+        return use
 
     def _is_outside(self, path: str) -> bool:
         if FOLDER_NAME in path and f"/{self._terms.gang_folder}/" not in f"{path}/":
@@ -338,6 +415,9 @@ class Judge:
     def _is_alone(self, path: str) -> bool:
         return bool(self._ask("is_only_writer", self._terms.rank, self._terms.name_of(path)))
 
+    def _on_cut(self, path: str, size: int) -> None:
+        self._ask("on_cut", self._terms.rank, self._terms.name_of(path), size)
+
     def _ask(self, method: str, *arguments: object) -> Any:
         """If the driver cannot be reached, this process ends, and the member with it."""
         from drumline.errors import Error
@@ -372,6 +452,8 @@ def _is_folder(path: str) -> bool:
 def digest_of(path: str) -> int | None:
     from xxhash import xxh3_64
 
+    if not os.path.isfile(path):  # A pipe would be emptied.
+        return None
     with contextlib.suppress(OSError), open(path, "rb") as file:
         digest = xxh3_64()
         while data := file.read(2**20):

@@ -26,6 +26,9 @@ class Terms(NamedTuple):
     gang_folder: str  # Its last name.
     outside: str = ""  # A pattern for the paths that are not watched.
     imports: tuple[str, ...] = ()
+    doubted_from: float | None = (
+        None  # Lost steps of which there are no notes may have run from that time on.
+    )
 
     def name_of(self, path: str) -> str:
         return path.removeprefix(self.top) if f"{path}/" != self.top else ""

@@ -10,9 +10,14 @@ MOST_REPEATED_BYTES = 64 << 20
 
 
 class RepeatedLines:
-    def __init__(self, saved_sizes: Mapping[str, int], is_alone: Callable[[str], bool]) -> None:
+    def __init__(
+        self,
+        saved_sizes: Mapping[str, int],
+        is_alone: Callable[[str], bool],
+        on_cut: Callable[[str, int], None],
+    ) -> None:
         """`is_alone` says that no other rank writes a log, which might take out the same lines."""
-        self._is_alone = is_alone
+        self._is_alone, self._on_cut = is_alone, on_cut
         # By path: the lost steps' bytes that have yet to be repeated.
         self._lost = {path: range(size, _size_of(path)) for path, size in saved_sizes.items()}
 
@@ -21,6 +26,7 @@ class RepeatedLines:
         if lost := self._lost.get(path):
             if (added := _size_of(path) - lost.stop) and self._cut(path, lost, added):
                 self._lost[path] = lost[added:]
+                self._on_cut(path, added)
             elif added:
                 self.forget(path)
         return lost.start if (lost := self._lost.get(path)) else _size_of(path)

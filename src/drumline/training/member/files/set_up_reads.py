@@ -30,12 +30,8 @@ class SetUpReads:
     def end(self) -> None:
         self.digest, digest = "being read", xxh3_64()
         for path in sorted(self._paths):
-            size = (
-                os.path.getsize(path) if (is_file := os.path.isfile(path)) else 0
-            )  # A pipe would be emptied.
-            digest.update(
-                f"{size if size > MOST_SETTINGS_BYTES else digest_of(path) if is_file else None} ".encode()
-            )
+            size = os.path.getsize(path) if os.path.isfile(path) else 0
+            digest.update(f"{size if size > MOST_SETTINGS_BYTES else digest_of(path)} ".encode())
         self.digest = digest.hexdigest()
 
 

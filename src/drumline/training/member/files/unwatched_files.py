@@ -12,9 +12,10 @@ import drumline
 from drumline.runtime.code.ownership import PYTHONS_FOLDERS, is_users
 from drumline.runtime.context import current_worker
 
-# Single files in /dev/shm are how processes share memory. A container may have the user's in /usr/src.
+# Semaphores are no files. A container may have the user's in /usr/src.
 _SYSTEM = (
-    r"/(proc|sys|etc)(/|$)|/dev/(?!shm/.*/)|(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|cuda[^/]*)/"
+    r"/(proc|sys|etc)(/|$)|/dev/(?!shm(/|$))|/dev/shm/sem\.|"
+    r"(/usr(/local)?)?/(s?bin|lib(32|64|exec)?|share|include|cuda[^/]*)/"
     r"|.*/__pycache__(/|$)"
 )
 _COMPILERS_CACHES = "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "NUMBA_CACHE_DIR"

@@ -20,6 +20,7 @@ from drumline.system import durable, linux
 from drumline.system.unwatched import unwatched
 from drumline.training import file_table
 from drumline.training.checkpoints.format import Position
+from drumline.training.file_table import Status
 from drumline.training.member.carried import mappings
 from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.files import judge, lost_files, path_tests, unwatched_files
@@ -30,6 +31,7 @@ from drumline.training.member.files.set_up_reads import SetUpReads
 from drumline.training.messages import Launch
 
 MOST_LOOKS, FEWEST_LOOKS_OF_A_RANK = 4096, 16  # So that the driver's work does not grow with the data.
+CLOCKS_DIFFER_S = 300  # At most, between a machine and a file server.
 _LISTINGS = "os.listdir", "os.scandir"
 _LOOKS = frozenset({"open", *_LISTINGS})
 # By audit event, which of its arguments is the first path of the system call.
@@ -45,10 +47,14 @@ class FileWatch:
     def __init__(self) -> None:
         self.set_up_reads = SetUpReads()
         self._saved: dict[str, Saved] = {}
+        self._of_set_up: dict[str, int | None] | None = None  # The first digests of the files that it wrote.
+        self._doubted_from: float | None = None
         self._unsynced: set[str] = set()
         self._mailbox: Mailbox | None = None
         self._is_on = False  # From the loop's beginning.
-        self._missing: dict[str, int] = {}  # Files that the checkpoint had and that are gone, with sizes.
+        self._missing: dict[str, Status] = {}  # Files that the checkpoint had and that are gone.
+        self._statuses: dict[str, Status] = {}  # Of the saved files, as a test shows them.
+        self._shown: dict[str, Status] = {}  # Those, and what this rank's lost steps found of other files.
         self._log_sizes: dict[str, int] = {}  # As at the checkpoint.
         self._buffers, self._lock = Buffers(), threading.Lock()
         self.follows_a_start = False  # If so, no rank may begin its loop before all have come as far.
@@ -60,6 +66,7 @@ class FileWatch:
         gang_folder: str,
         others: list[supervisor.Post],
         state: Mapping[str, Any],
+        saver_began_at: float,
     ) -> None:
         """Call before any of the user's code runs, since set-up's children need the filter too.
 
@@ -80,12 +87,19 @@ class FileWatch:
             gang_folder,
         )
         self._leave_out([])  # That may try a write, which a replica's guard would see.
+        calls: dict[str, tuple[int, int] | None] = dict.fromkeys(judge.CALLS)
+        self._has_checkpoint = launch.resumption is not None
         if sender.generation or launch.resumption:
+            has_changes, is_from_backup = self._ask_driver("outlook") or (False, False)
+            if path_tests.LOST_FILES not in launch.spec.changed:
+                since = saver_began_at - CLOCKS_DIFFER_S if is_from_backup else None
+                self._doubted_from = state.get("doubted from", since)
             self._rejoin(launch, state)
-        calls = *judge.CALLS, *(path_tests.CALLS if self._missing else ())
+            if has_changes or self._saved or self._doubted_from is not None:
+                calls |= dict.fromkeys(path_tests.CALLS) | (path_tests.TELLS if self._log_sizes else {})
         os.ftruncate(memory := linux.memfd_create("drumline-files"), HEAD_BYTES)
         self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        post = supervisor.Post(judge.__name__, [theirs.detach(), os.dup(memory)], dict.fromkeys(calls))
+        post = supervisor.Post(judge.__name__, [theirs.detach(), os.dup(memory)], calls)
         try:
             supervisor.start([*others, post])
         except OSError as error:
@@ -96,8 +110,9 @@ class FileWatch:
             ) from None
         self._mailbox = Mailbox(memory)
         sys.addaudithook(self._on_event)
-        if launch.resumption and self.follows_a_start:
-            self._ask("guard", self._with_imports(), launch.resumption.saved.artifact.root)
+        root = launch.resumption.saved.artifact.root if launch.resumption and self.follows_a_start else None
+        self._ask("prepare", self._with_imports(), root, state.get("of set-up", {}))
+        self._shift()  # Another rank may test them before this one has begun its loop.
 
     def _rejoin(self, launch: Launch, state: Mapping[str, Any]) -> None:
         """Undo what lost steps did to the names of files."""
@@ -107,14 +122,14 @@ class FileWatch:
                 path := terms.path_of(name) if "changed" in state else os.path.realpath(name)
             ):
                 self._saved[terms.name_of(path)] = saved
+        statuses = state.get("statuses", {}).items()
+        self._statuses = {name: Status(*each) for name, each in statuses if name in self._saved}
         if launch.sender.replica:
             return
         start = launch.resumption.position if launch.resumption else Position()
         digests = {name: digest for name, (_, digest) in self._saved.items()}
         place = start.step, start.epoch
-        notes: Any = call_in_session(
-            launch.driver, file_table.ask, terms.run, "rejoin", terms.rank, digests, place
-        )
+        notes = self._ask_driver("rejoin", terms.rank, digests, place)
         lost = {
             each.use.name: each
             for each in notes or ()
@@ -132,8 +147,10 @@ class FileWatch:
         found = {name: each.use.size for name, each in lost.items() if each.rank == terms.rank}
         found |= {name: size for name, (size, digest) in self._saved.items() if digest is None}
         self._log_sizes = {name: size for name, size in found.items() if size is not None}
-        self._missing = {use.name: use.size or 0 for use in removed} | self._log_sizes
-        self._missing |= {name: size or 0 for name, (size, _) in self._saved.items()}
+        own = [each.use for each in lost.values() if each.rank == terms.rank]
+        self._shown = _as_found(own) | self._statuses
+        self._missing = {name: Status(0, size or 0) for name, (size, _) in self._saved.items()}
+        self._missing = _as_found(removed) | _as_found(own) | self._missing | self._statuses
         self._forget_those_there()
         self.follows_a_start = True
 
@@ -142,7 +159,11 @@ class FileWatch:
         if self.follows_a_start:
             held = self._buffers.flush(self._is_watched) if self._saved else []
             paths = self._ask("put_back", self._saved)
-            self._buffers.move({each.fd: os.fstat(each.fd).st_size for each in held if each.path in paths})
+            self._buffers.move(
+                {each.fd: os.lseek(each.fd, 0, os.SEEK_END) for each in held if each.path in paths}
+            )
+            if self._has_checkpoint:
+                self._shift()
 
     def obstacle(self) -> str | None:
         """Call after `saved`."""
@@ -164,17 +185,26 @@ class FileWatch:
     def changes(self) -> int:
         return self._mailbox.changes if self._mailbox else 0
 
-    def saved(self) -> dict[str, Saved]:
+    def saved(self) -> dict[str, Any]:
+        """For a checkpoint."""
         self.check()
+        if self._is_on and self._of_set_up is None:
+            self._of_set_up = self._ask("digests_of_set_up")
         if self.changes:
             held = self._buffers.flush(self._is_watched)
-            for name, now in self._ask("save", {self._terms.name_of(each.path) for each in held}).items():
+            changed = self._ask("save", {self._terms.name_of(each.path) for each in held})
+            for name, now in changed.items():
+                self._statuses.pop(name, None)
                 if now:
                     self._saved[name] = now
                     self._unsynced.add(self._terms.path_of(name))
                 else:
                     self._saved.pop(name, None)
-        return self._saved
+            if files := [name for name, now in changed.items() if now and now[0] is not None]:
+                self._statuses |= self._ask("statuses", files)
+        statuses = {name: tuple(each) for name, each in self._statuses.items()}
+        state = {"changed": self._saved, "statuses": statuses, "of set-up": self._of_set_up or {}}
+        return state | ({} if self._doubted_from is None else {"doubted from": self._doubted_from})
 
     def sync(self, others: Iterable[str]) -> None:
         """Before a snapshot, since a saved step does not run again to write its files."""
@@ -191,6 +221,7 @@ class FileWatch:
         self._is_on = True
         self._leave_out([each.path for each in mappings.writable_files()])  # `MappedFiles` watches those.
         self._forget_those_there()
+        self._shift()
         flags: dict[str, int] = {}
         for each in open_files():
             is_both = flags.get(each.path, each.flags) & os.O_ACCMODE != each.flags & os.O_ACCMODE
@@ -199,7 +230,15 @@ class FileWatch:
         self.check()
 
     def _with_imports(self) -> Terms:
-        return self._terms._replace(imports=tuple(map(os.path.realpath, sys.path)))
+        imports = tuple(map(os.path.realpath, sys.path))
+        return self._terms._replace(imports=imports, doubted_from=self._doubted_from)
+
+    def _shift(self) -> None:
+        if self._shown:
+            self._ask("shift", self._shown)
+
+    def _ask_driver(self, method: str, *arguments: object) -> Any:
+        return call_in_session(self._terms.driver, file_table.ask, self._terms.run, method, *arguments)
 
     def _forget_those_there(self) -> None:
         for name in [name for name in self._missing if os.path.lexists(self._terms.path_of(name))]:
@@ -246,6 +285,10 @@ class FileWatch:
             self._orders.send(b"?")
             self._orders.recv(1)
             return self._mailbox.take()
+
+
+def _as_found(uses: Iterable[file_table.Use]) -> dict[str, Status]:
+    return {use.name: Status(use.changed_ns, use.size) for use in uses if use.size is not None}
 
 
 def _of_format_6(state: Mapping[str, Any]) -> dict[str, Saved]:
