@@ -27,9 +27,11 @@ import xxhash
 from drumline.data.logical import set_variables
 from drumline.data.logical.code_forms import Syntax, assignments, code_form
 from drumline.data.logical.fills import FillNumbers
+from drumline.data.logical.held_datasets import as_in_0_7
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
+from drumline.places.storage import Inode
 from drumline.runtime.code.code_names import READS_ATTRIBUTE, READS_GLOBAL, names_used
 from drumline.runtime.code.ownership import is_users
 from drumline.runtime.context import is_submitted
@@ -124,6 +126,8 @@ class Digester:
             return "array", str(value.dtype), value.shape, value.tobytes() if is_plain else value.tolist()
         if isinstance(value, dt.date | dt.time):
             return "time", value.isoformat(), str(getattr(value, "tzinfo", None))
+        if isinstance(value, Inode):  # Without the time of its listing, which no other process shares.
+            return "inode", value.number, value.changed_ns
         if isinstance(value, os.PathLike):
             return "path", os.fspath(value)
         if isinstance(value, ObjectRef | ActorHandle) and is_submitted():
@@ -185,6 +189,8 @@ class Digester:
         if isinstance(parts, str):
             return "global", _public_name(getattr(value, "__module__", None) or "", parts)
         build, arguments, state, items, entries = (*parts, None, None, None)[:5]
+        if isinstance(state, dict) and kind.__module__.startswith("drumline."):
+            state = as_in_0_7(kind, state)
         return "object", kind, build, arguments, state, list(items or ()), list(entries or ())
 
 

@@ -1,0 +1,21 @@
+"""A dataset that a function holds counts by its objects' attributes, which saved runs of 0.7.0 have fixed."""
+
+import enum
+from typing import Any
+
+# By class. Each follows from the reader's stated options or from its files, which count already.
+_ADDED = {"HeaderOptions": ("wanted",), "ParquetFormat": ("has_keys",)}
+
+
+class _Version(enum.Enum):
+    V0_5 = 5
+
+
+def as_in_0_7(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
+    kept: dict[str, Any] = {}
+    for name, value in attributes.items():
+        if name not in _ADDED.get(kind.__name__, ()):
+            kept[name] = value
+        if (kind.__name__, name) == ("KeySplit", "seed"):
+            kept |= {"version": _Version.V0_5, "by_value": True}
+    return kept
