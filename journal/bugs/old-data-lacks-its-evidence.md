@@ -2,10 +2,21 @@
 
 **Found by** a check of the limits that the manual and the journal listed (a model).
 
-**How it showed.** A table of 0.4.0, or a partition of 0.5.0, is read though it has lost a file. The sides of an old `random_split` can overlap.
+**How it showed.** A table of 0.4.0 is read though it has lost a file, and a later one though it has lost a partition's folder. The sides of an old `random_split` can overlap.
 
-**Cause.** Those names count no files, or only those of the whole write, from which partitions may be dropped. A split without keys went by each row's place, and nothing that it wrote says which places those were.
+**Cause.** Those releases stored too little. A split without keys went by each row's place, and nothing that it wrote says which places those were. [`split` goes by keys](split-went-by-place.md).
 
-**Fix.** None is possible, since the evidence was never stored. The same bytes come from a whole table, or from sides that are apart, and old data must go on opening. [Names now count each folder's files](table-lacked-a-file.md), and [`split` goes by keys](split-went-by-place.md).
+**What can be known.** We first wrote that 0.4.0's names show nothing. But every release has numbered a write's files from 0 without a gap, so a gap is a loss, and is now refused as a short count of 0.5.0 is.
 
-**Test.** `tests/data/test_whole_tables.py`: `test_a_table_of_0_5_0_is_counted_unless_it_has_partitions`.
+**What cannot.** In each of these, a whole table has the same names and bytes.
+
+| The loss | The whole table that looks the same |
+|---|---|
+| The last files of a write of 0.4.0 or earlier | A write of fewer files |
+| The folder of a partition that 0.7.0 or earlier wrote by itself. Its receipt lay inside | A table that never had that partition |
+| One of a write's partitions, of 0.6.0 or of 0.7.0 on S3, after the table has gained another | A table in which that other partition was deleted and written again, as those releases allowed |
+
+**Against the design's conditions.** The fifth says that only partitions that Drumline wrote can be missed. Its reason holds here, since no reader can miss what nothing records. Its words do not, since Drumline did write these, and the list is closed. So they stay among the known issues.
+The only way to end the silence is to refuse every such table until its owner has confirmed it. That would stop each program that wrote a day at a time under 0.7.0, and each reader without the right to write, and stored data must open.
+
+**Tests.** `test_a_gap_in_the_numbers_of_a_table_of_0_4_0_is_a_lost_file`, and an expected failure in `tests/data/test_open_table_bugs.py`.

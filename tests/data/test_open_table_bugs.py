@@ -23,7 +23,7 @@ def test_pandas_reads_a_table_with_a_null_partition_key(tmp_path):
 
 
 @is_open(pytest.fail.Exception, "nothing that release 0.4.0 stored says how many files it wrote")
-def test_a_table_of_0_4_0_that_has_lost_a_file_is_refused(tmp_path):
+def test_a_table_of_0_4_0_that_has_lost_its_last_file_is_refused(tmp_path):
     pl.select(id=0).write_parquet(tmp_path / "part-00000-0-7c0c28aa.parquet")  # Of two.
     with pytest.raises(dl.InputError):
         dl.read_parquet(tmp_path).count()

@@ -387,6 +387,19 @@ def test_a_partition_of_0_5_0_that_has_lost_one_of_its_files_is_refused(tmp_path
             Table(tmp_path).ids(below=below)
 
 
+@pytest.mark.parametrize("folders", [("", "", ""), ("day=1", "day=2", "day=3"), ("day=1", "day=1", "day=2")])
+def test_a_gap_in_the_numbers_of_a_table_of_0_4_0_is_a_lost_file(tmp_path, folders):
+    paths = [tmp_path / folder / f"part-{at:05}-0-7c0c28aa.parquet" for at, folder in enumerate(folders)]
+    for path in paths:
+        pl.select(n=1).write_parquet(path, mkdir=True)
+    assert dl.read_parquet(tmp_path).count() == 3
+    assert dl.read_parquet(paths[2].parent).count() == folders.count(folders[2])
+    paths.pop(1).unlink()
+    with pytest.raises(dl.InputError, match="that write_parquet put there"):
+        dl.read_parquet(tmp_path).count()
+    assert dl.read_parquet(paths).count() == 2
+
+
 def test_a_table_of_0_5_0_without_partitions_is_counted(tmp_path):
     pl.select(n=1).write_parquet(tmp_path / "part-00000-0-2-0123456789abcdef.parquet")
     with pytest.raises(dl.InputError, match="1 of the 2 files"):

@@ -1,7 +1,7 @@
 """The names of the files that `write_parquet` leaves. Each has its write's attempt and tag."""
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from posixpath import dirname
 from typing import NamedTuple
@@ -13,7 +13,7 @@ _TAG_DIGITS = 16  # Release 0.5.0 put marks before a tag. Before that, tags were
 _MARKER = re.compile(rf"/{MARKER}(\d+)-(\w+)\.parquet$")
 # Release 0.5.0 added the count of the write's files, and 0.6.0 the count of those in the same folder.
 _PART = re.compile(
-    rf"/{PART}\d+-(?P<attempt>\d+)(?:-(?P<all>\d+)(?:-(?P<here>\d+))?)?-(?P<tag>[0-9a-f]+)\.parquet$"
+    rf"/{PART}(?P<index>\d+)-(?P<attempt>\d+)(?:-(?P<all>\d+)(?:-(?P<here>\d+))?)?-(?P<tag>[0-9a-f]+)\.parquet$"
 )
 
 
@@ -56,11 +56,18 @@ def tag_in(path: str) -> str:
 
 def writes_among(paths: Iterable[str]) -> dict[WriteId, int]:
     """How many of each write's files are missing from these."""
-    counts = Counter(found.group("attempt", "all", "tag") for found in map(_PART.search, paths) if found)
-    return {
-        WriteId(tag, int(attempt)): int(parts or count) - count
-        for (attempt, parts, tag), count in counts.items()
-    }
+    groups: dict[WriteId, list[re.Match[str]]] = defaultdict(list)
+    for found in filter(None, map(_PART.search, paths)):
+        groups[WriteId(found["tag"], int(found["attempt"]))].append(found)
+    return {write: _written(files) - len(files) for write, files in groups.items()}
+
+
+def _written(files: list[re.Match[str]]) -> int:
+    """How many files their write made. Up to 0.4.0 it only numbered them, so the last are never missed."""
+    if files[0]["all"]:
+        return int(files[0]["all"])
+    numbered = (int(each["index"]) + 1 for each in files if len(each["index"]) >= 5 and len(each["tag"]) == 8)
+    return max([len(files), *numbered])
 
 
 def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
@@ -68,7 +75,7 @@ def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
 
 
 def counted_as_a_whole(paths: Iterable[str]) -> Iterable[WriteId]:
-    """The writes of 0.5.0 that lack files. Their names do not say how many belong in each folder."""
+    """The writes up to 0.5.0 that lack files. Their names do not say how many belong in each folder."""
     return incomplete_writes(path for path in paths if (found := _PART.search(path)) and not found["here"])
 
 
@@ -79,6 +86,6 @@ def shortfalls(paths: Iterable[str], has_keys: Callable[[str], bool]) -> Iterato
         groups[dirname(found.string), found["tag"]].append(found)
     for (folder, _), files in sorted(groups.items()):
         first = files[0]
-        is_short = len(files) < (wanted := int(first["here"] or first["all"] or 0))
+        is_short = len(files) < (wanted := int(first["here"] or _written(files)))
         if is_short and (first["here"] or not has_keys(first.string)):
             yield f"{folder} has {len(files):,} of the {wanted:,} files that write_parquet put there"
