@@ -249,7 +249,7 @@ def test_executors_copy_a_large_writes_files_and_old_ones_go_together(s3_store, 
         in_s3.write(dl.range(40, 40), overwrite=True)
     assert in_s3.ids() == list(range(40)) and len(in_s3.parts()) == 40
     assert moved and not any("/part-" in target for target in moved)
-    assert sum(each.action == "DELETE" and ".upload-" not in each.key for each in s3_store.requests) < 20
+    assert sum(each.action == "DELETE" for each in s3_store.requests) < 20
 
 
 def test_old_files_are_deleted_singly_if_the_store_will_not_delete_many(s3_store, in_s3):

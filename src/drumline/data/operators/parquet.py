@@ -20,7 +20,7 @@ from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.data.used_vocabularies import footer_notes
 from drumline.data.write.destination import Destination
-from drumline.data.write.staging import Moves, for_each
+from drumline.data.write.staging import Moves, move_all
 from drumline.errors import Error
 
 GROUP_ROWS = 2**17
@@ -132,7 +132,7 @@ class MoveStaged:
 
     def __call__(self, context: Context, moves: Moves) -> Frames:
         try:
-            for_each(self.destination.move, *zip(*moves, strict=True))
+            move_all(self.destination, moves)
         except OSError as error:
             raise Error(f"write_parquet: {error}") from None
         yield from ()

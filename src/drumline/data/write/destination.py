@@ -6,8 +6,7 @@ import shutil
 import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
@@ -41,6 +40,7 @@ class Destination:
     """Paths in S3 are `bucket/key`. Nothing outside them is touched, so a grant of one prefix is enough."""
 
     s3: S3Client | None
+    _spent_notes: list[str] = field(default_factory=list, compare=False, repr=False)
 
     def is_file(self, path: str) -> bool:
         if not self.s3:
@@ -138,17 +138,25 @@ class Destination:
         In S3 the source stays, since many are deleted faster together.
         """
         with self._unless_missing(source):
-            if self.s3:
-                return (partial(copy_once, self.s3) if is_part(target) else self.s3.copy)(source, target)
-            os.replace(source, target)
+            if not self.s3:
+                os.replace(source, target)
+            elif is_part(target):
+                self._spent_notes.append(copy_once(self.s3, source, target))
+            else:
+                self.s3.copy(source, target)
+
+    def delete_spent_notes(self) -> Sequence[str]:
+        """Those of finished moves, together. Returns those that are left to `delete`."""
+        notes, self._spent_notes[:] = self._spent_notes[:], []
+        return self.delete_together(notes, most_singly=1)
 
     def delete(self, path: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             (self.s3.delete if self.s3 else os.unlink)(path)
 
-    def delete_together(self, paths: Sequence[str]) -> Sequence[str]:
+    def delete_together(self, paths: Sequence[str], most_singly: int = REQUESTS_AT_ONCE) -> Sequence[str]:
         """Returns those that are left to `delete`: all on a disk, or if they are few."""
-        if not self.s3 or len(paths) <= REQUESTS_AT_ONCE:
+        if not self.s3 or len(paths) <= most_singly:
             return paths
         batches = [paths[at : at + MOST_DELETIONS] for at in range(0, len(paths), MOST_DELETIONS)]
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:

@@ -15,8 +15,8 @@ from drumline.s3.errors import BadKeysError, BusyError, NoAnswerError, NotFoundE
 _NOTE = ".upload-"
 
 
-def copy_once(s3: S3Client, source: str, target: str) -> None:
-    """Raises `NotFoundError` if the source or the upload has gone."""
+def copy_once(s3: S3Client, source: str, target: str) -> str:
+    """Returns its note, to be deleted. Raises `NotFoundError` if the source or the upload has gone."""
     upload, note = s3.begin_upload(target), f"{source}{_NOTE}{uuid.uuid4().hex}"
     s3.write(note, upload.encode())
     try:
@@ -25,7 +25,7 @@ def copy_once(s3: S3Client, source: str, target: str) -> None:
         s3.abort_upload(target, upload)
         s3.delete(note)
         raise
-    s3.delete(note)
+    return note
 
 
 def is_note(path: str) -> bool:

@@ -311,7 +311,7 @@ class Staging:
     def _move_in(self, names: dict[str, str], staged: set[str], table: Collection[str] = ()) -> None:
         moves = dict(self._moves(names, staged, table))
         for_each(self.files.make_folder, folders_of(moves.values()))
-        for_each(self.files.move, moves, moves.values())
+        move_all(self.files, list(moves.items()))
         self._sync_folders_of(names.values())
 
     def _delete_sources(self, names: Iterable[str]) -> None:
@@ -413,6 +413,11 @@ def finish_committed(files: Destination, staging: str) -> bool:
 
 def folders_of(paths: Iterable[str]) -> set[str]:
     return set(map(os.path.dirname, paths))
+
+
+def move_all(files: Destination, moves: Moves) -> None:
+    for_each(lambda move: files.move(*move), moves)
+    for_each(files.delete, files.delete_spent_notes())
 
 
 def for_each(step: Callable[..., object], *arguments: Iterable[object]) -> None:
