@@ -90,6 +90,16 @@ def test_a_function_gets_large_blocks_whole(between, count):
         assert rows.map_batches(height).collect()["len"].to_list() == [count] * 2
 
 
+def test_a_function_gets_a_larger_widened_block_whole_on_nodes_with_room_for_it(make_cluster):
+    program = """
+        import polars as pl, drumline as dl
+        for rows in dl.range(9_000_000).repartition(2), dl.range(9_000_000, blocks=2):
+            rows = rows.select(pl.col("id").cast(pl.Int64)).with_columns(text=(pl.col("id") % 10).cast(str))
+            print(*rows.map_batches(lambda frame: frame.select(pl.len())).collect()["len"])
+    """
+    assert make_cluster(nodes=2, slots=1, memory="512MB").run(program).stdout.split() == ["4500000"] * 4
+
+
 def test_a_functions_first_block_has_8_kib_so_a_small_table_comes_in_one():
     table = dl.from_polars(pl.DataFrame({"x": [3.0, 1.0, 4.0]}))
     shares = table.map_batches(lambda frame: frame.select(c("x") / c("x").sum()))

@@ -355,12 +355,15 @@ class Audit:
 
     def urgent_job(self):
         size = self.random.choice([len(self.nodes), len(self.nodes) - self.teams]) * self.slots
+        begun = len(self.record.refresh()["urged"])
         job = self.submit("urgent", size, options=["--priority=5", f"--key=urgent{len(self.faults)}"])
         if self.random.random() < 0.5:
             self.linger()
             self.one()
         code = job.wait(120, check=False).returncode
-        if code not in (0, UNREACHABLE) and not (code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in job.output):
+        # The message alone would also excuse a cluster that has lost the job's steps.
+        is_early = LOST_AT_ITS_TOP in job.output and len(self.record.refresh()["urged"]) == begun
+        if code not in (0, UNREACHABLE) and not (code == os.EX_TEMPFAIL and is_early):
             self.complaints.append(f"the urgent job failed: {job.output[-2000:]}")
 
     def scheduler_retry(self):

@@ -9,6 +9,7 @@ id in $AUDIT_NODE. `verdict.py` reads copies of those folders.
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -24,7 +25,8 @@ UNREACHABLE = 69
 LOST_AT_ITS_TOP = "the program began and did not finish"
 # Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
 SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
-STEPS, LEDGER_STEPS, URGENT_WORKERS, PATIENCE_S = 1800, 120, 15, 240
+STEPS, LEDGER_STEPS, URGENT_WORKERS, PATIENCE_S = 1800, 100, 15, 240
+LEDGERS = [f"ledger{n}" for n in range(4)]  # Side by side, so that 400 steps meet the same faults.
 CLI = sys.executable, "-m", "drumline"
 
 
@@ -92,8 +94,8 @@ class Job:
 
     def _was_lost_at_its_top(self):
         """The message alone would also excuse a cluster that has lost the job's steps."""
-        has_drawn = any('"drew"' in path.read_text() for path in self.folder.glob("*.jsonl"))
-        return LOST_AT_ITS_TOP in (self.folder / "output").read_text()[-600:] and not has_drawn
+        has_begun = any(re.search('"drew"|"urged"', path.read_text()) for path in self.folder.glob("*.jsonl"))
+        return LOST_AT_ITS_TOP in (self.folder / "output").read_text()[-600:] and not has_begun
 
     def interrupt(self):
         self._is_interrupted = True
@@ -142,8 +144,8 @@ def drain(job, draw):
 def load(seed):
     draw = random.Random(seed)
     nodes = [node["id"] for node in ask("status")["nodes"]]
-    with ThreadPoolExecutor(4) as pool:
-        tasks = [pool.submit(Job(seed, "ledger", "ledger", LEDGER_STEPS).run)]
+    with ThreadPoolExecutor(3 + len(LEDGERS)) as pool:
+        tasks = [pool.submit(Job(seed, name, "ledger", LEDGER_STEPS).run) for name in LEDGERS]
         for name, (workers, replicas) in runs_for(seed).items():
             words = "train", f"{name}-{seed}", workers, STEPS, replicas
             job = Job(seed, name, *words, SWITCHES="slow", SLUGGISH=" ".join(nodes))

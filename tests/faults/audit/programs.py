@@ -179,6 +179,7 @@ def watch(name):
 def urgent(workers):
     @dl.step(repeatable=True)
     def run():
+        note("urged")
         return dl.later(dl.train, lambda gang: int(gang.all_reduce(np.ones(1))[0]), workers=int(workers))
 
     @dl.step(repeatable=True)

@@ -41,7 +41,11 @@ def main(folder, seed, is_partial):
     with tempfile.TemporaryDirectory() as root:
         cleans = clean_runs(Path(root), seed)
     is_broken = False
-    for name in *client.runs_for(seed), "ledger", *(f"urgent-{name}" for name in client.runs_for(seed)):
+    for name in (
+        *client.runs_for(seed),
+        *client.LEDGERS,
+        *(f"urgent-{name}" for name in client.runs_for(seed)),
+    ):
         record = Record(folder, f"**/{seed}/{name}/*.jsonl", SKEW_S, is_partial)
         found = breaches(
             record, cleans.get(name), (*(PROMISES if name in cleans else [done_once]), ended_well)

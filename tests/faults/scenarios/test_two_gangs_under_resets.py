@@ -33,17 +33,17 @@ def test_two_gangs_keep_their_rows_and_bits_and_leave_the_stores_empty(make_host
 
 def test_resets_of_whole_hosts_spend_no_restart_but_a_nodes_death_does(make_hosts):
     source = """
-        import time, drumline as dl
-        from drumline.training import failures
+        import os, signal, time, drumline as dl
 
         def fit(gang):
             gang.barrier()
-            print(f"generation {gang.generation} trains", flush=True)
+            if gang.generation < 10:  # Crashes spend all the restarts that the default allows.
+                gang.rank == gang.generation % 3 and os.kill(os.getpid(), signal.SIGKILL)
+            print(f"generation {gang.generation - 10} trains", flush=True)
             while True:
                 gang.barrier()
                 time.sleep(0.05)
 
-        failures.DEFAULT_RESTARTS = 0
         dl.train(fit, workers=3)
     """
     program = (hosts := make_hosts(nodes=3, slots=1)).start(source)

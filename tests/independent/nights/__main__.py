@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import random
 import secrets
@@ -107,7 +108,8 @@ class Campaign:
 
     def was_lost_at_its_top(self, key):
         """The message alone would also excuse a cluster that has lost the job's steps."""
-        has_begun = f'"night": "{key}", "once"' in (self.root / "record.jsonl").read_text()
+        record = map(json.loads, (self.root / "record.jsonl").read_text().splitlines())
+        has_begun = any(each["kind"] == "began" and each["key"] == key for each in record)
         return LOST_AT_ITS_TOP in (self.root / f"{key}.log").read_text().splitlines()[-1] and not has_begun
 
     def night(self, name, gives_up=False):
@@ -130,7 +132,7 @@ class Campaign:
 
     def sides(self):
         for n in self.rounds():
-            self.submit(f"side{n}", "side.py", ["memory", "spill"][n % 2])
+            self.submit(f"side{n}", "side.py", f"side{n}", ["memory", "spill"][n % 2])
             self.calm.wait(10)
 
     def strike(self, fault):
@@ -202,7 +204,7 @@ class Campaign:
 
     def run(self, faults, seconds):
         with ThreadPoolExecutor() as threads:
-            loads = [threads.submit(self.submit, "grow", "side.py", "grow")]
+            loads = [threads.submit(self.submit, "grow", "side.py", "grow", "grow")]
             watcher = threads.submit(self.watch)
             try:
                 self.until("a wish for slots", lambda status: status["slots_wanted"] >= 8)

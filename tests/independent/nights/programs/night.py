@@ -81,6 +81,7 @@ def embedding(steps, **options):
 
 @dl.step(repeatable=True, name="id")
 def draw_id():
+    note(ROOT, "began", key=NIGHT)
     return uuid.uuid4().hex
 
 

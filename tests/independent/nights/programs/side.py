@@ -9,7 +9,7 @@ from recorder import note
 
 import drumline as dl
 
-ROOT, WHAT = sys.argv[1:]
+ROOT, KEY, WHAT = sys.argv[1:]
 
 
 def hungry(number, declared):
@@ -45,5 +45,6 @@ def spill():
     note(ROOT, "answer", what=WHAT, got=sorted(got.rows()), expected=sorted(expected.rows()))
 
 
+dl.step(lambda: note(ROOT, "began", key=KEY), repeatable=True, name="begin")
 for step in {"grow": [grow, report], "memory": [memory], "spill": [spill]}[WHAT]:
     dl.step(step, repeatable=True)
