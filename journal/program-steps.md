@@ -49,7 +49,19 @@ These are single runs on one shared host of 32 cores at a load of about 15, with
 | With no library | 0.58 s | 0.37 s |
 | If it uses Polars | 0.93 s | 0.49 s |
 
-Three steps, of which one holds 60 MB of random bytes, took 21 s submitted and 3.3 s under `python`. Each step fetches the values of all, and that gap is open.
+Three steps, of which one holds 60 MB of random bytes, took 21 s submitted and 3.3 s under `python`. Each step fetched the values of all. These are seconds from one step's first line to the next one's, in a job of six steps, at a load of 45 to 90. The first and last rows are three alternating runs, and the middle one is two runs.
+
+| Change | Storing the steps, and the first | The step with the 60 MB | Each other step |
+|---|---|---|---|
+| Before | 8.3, 8.8, 8.1 | 2.7, 3.4, 3.2 | 2.5 to 3.4 |
+| A step of over 64 KiB has its own entry | 5.2, 4.9 | 2.0, 1.8 | 0.6 to 0.8 |
+| And the three changes below | 2.3, 3.6, 2.3 | 1.3, 1.9, 1.3 | 0.4 to 0.8 |
+
+- zlib took 2.3 s of CPU to gain nothing on those bytes. A sample now decides, and framing alone takes 0.13 s.
+- Fernet took 0.27 s to seal them and 0.36 s to open them, and added a third. AES-GCM takes 0.12 and 0.06.
+- The store's client imported NumPy, whose OpenBLAS starts a thread for each core. Without it, an empty step takes 0.3 to 0.4 s of CPU, against 0.7 to 1.7.
+
+A step that returns a call has [two processes](bugs/a-call-counts-before-its-step-ends.md), and each imports Polars. With a write of ten rows it takes 3.5 s at that load, the start of an executor included. Going lower needs a process that is forked with the engine loaded, which would have to take on the job's environment after its libraries have read theirs.
 
 `tests/steps/test_pipeline.py --every-point` stopped `examples/pipeline` while a late file landed. Every night was right, or ended with 75 before its steps were stored or inside the step that cannot repeat.
 

@@ -86,3 +86,24 @@ def test_a_finished_run_without_a_name_is_made_again_on_a_rebuilt_cluster(make_c
     first.wipe("c0", "n0", "n1", "n2")
     night.cluster = make_cluster(up=False).with_token_of(first).up(nodes=2, backup=tmp_path / "backup")
     assert (night.submit(), night.text()) == (0, "[12.0]")
+
+
+def test_a_step_fetches_only_its_own_large_values(night):
+    night.write("""
+        noise = os.urandom(2_000_000)
+        Path("noise").write_bytes(noise)
+
+        @dl.step
+        def spoil():
+            from drumline.runtime.replay.job_log import job_log
+            job_log().free(*job_log().find("values"))
+
+        dl.step(tally)
+        dl.step(lambda: tally(text=len(noise)), name="use")
+    """)
+    assert (night.submit(), night.text()) == (1, "x") and "is damaged" in night.output
+    night.write(
+        "noise = Path('noise').read_bytes()\ndl.step(lambda: Path('copy').write_bytes(noise), name='a')"
+    )
+    assert night.submit(f"--key={night.folder}/other") == 0
+    assert (night.folder / "copy").read_bytes() == (night.folder / "noise").read_bytes()

@@ -19,11 +19,13 @@ from drumline.runtime.code import stored
 from drumline.runtime.code.serialization import naming_classes
 from drumline.runtime.context import is_submitted
 from drumline.runtime.replay import effects
+from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.runtime.variables import withholding
 from drumline.steps import declaring, definitions, later
 from drumline.steps.declaring import ALL_RESULTS, Step
 from drumline.steps.shared_values import telling_changes
 
+_SHARED_BYTES = 64 << 10  # A larger step gets an entry of its own.
 NEVER_RETURNED = "step {!r} has ended its process, and never returned. To end the job, return dl.stop(code)"
 
 
@@ -63,14 +65,22 @@ def refusing_exit(name: str) -> Iterator[None]:
 
 
 def store_steps(steps: Mapping[str, Step]) -> bytes:
-    """Each is pickled alone, so that a step imports only what it needs."""
-    bodies = {name: stored.pickled(each, f"step {name!r}") for name, each in steps.items()}
+    """Each is pickled alone, so that a step imports and fetches only what it needs."""
+    pickles = {name: stored.store_value(each, f"step {name!r}") for name, each in steps.items()}
+    stored.check_size(sum(map(len, pickles.values())), "the steps")
+    bodies = {
+        name: job_log().add("values", body) if is_submitted() and len(body) > _SHARED_BYTES else body
+        for name, body in pickles.items()
+    }
     return pickle.dumps((stored.store(bodies, "the steps"), definitions.of_script()))
 
 
 def load_step(steps: bytes, name: str) -> Step:
+    def own(bodies: Mapping[str, bytes | Entry]) -> Any:
+        return stored.load_value(job_log().body(body) if isinstance(body := bodies[name], Entry) else body)
+
     code, defined = pickle.loads(steps)
-    step: Step = stored.load(code, lambda bodies: pickle.loads(bodies[name]))[0]
+    step: Step = stored.load(code, own)[0]
     definitions.offer(defined, step.fn)
     return step
 

@@ -10,8 +10,6 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Se
 from functools import partial
 from typing import Any, TypeAlias
 
-import numpy as np
-
 from drumline.errors import Error, OutOfSpaceError
 from drumline.protocol import store_messages as m
 from drumline.protocol.store_messages import FULL_DISK_RETRY_S, FULL_DISK_TIMEOUT_S, Keep, ObjectInfo, Range
@@ -345,6 +343,8 @@ class Store(ObjectReader):
             finally:
                 pins.release(place.handle)
             return
+        import numpy as np  # Not at the top, so that a step that reads no object starts sooner.
+
         # Every view of the bytes keeps this array alive, so the pin lasts until the last view is freed.
         owner = np.frombuffer(pins.arena, np.uint8, place.size, place.offset)
         weakref.finalize(owner, pins.release, place.handle).atexit = False
@@ -352,6 +352,8 @@ class Store(ObjectReader):
         yield (lambda offset, length: owner.data[offset : offset + length]), place.size
 
     def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
+        import numpy as np
+
         data, pins = np.empty(length, np.uint8).data, self._pins
         if pins.arena_fd is not None and place.file is not None:
             # If this read fails, the node tries, and discards the object if it fails too.

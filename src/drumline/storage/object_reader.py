@@ -11,7 +11,6 @@ from itertools import accumulate
 from operator import attrgetter
 from typing import TypeVar
 
-import numpy as np
 from msgspec import Struct
 
 from drumline.protocol.store_messages import (
@@ -172,6 +171,8 @@ def _hang_up(asking: Asked) -> None:
 
 
 def _receive(sock: socket.socket, lengths: list[int]) -> list[memoryview]:
+    import numpy as np  # As in `object_client`.
+
     receive_bytes(sock, data := np.empty(sum(lengths), np.uint8).data)
     return [data[end - length : end] for end, length in zip(accumulate(lengths), lengths, strict=True)]
 

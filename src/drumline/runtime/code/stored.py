@@ -44,13 +44,13 @@ def pickled(value: object, what: str) -> bytes:
         data = dumps_function(value, what)
     if refs:
         raise PicklingError(f"{what} holds a ref or an actor, which end with their process")
-    return _within_limit(data, what)
-
-
-def _within_limit(data: bytes, what: str) -> bytes:
-    if len(data) > MOST_BYTES:
-        raise PicklingError(f"{what} takes {len(data):,} bytes, and a job stores at most {MOST_BYTES:,}")
+    check_size(len(data), what)
     return data
+
+
+def check_size(size: int, what: str) -> None:
+    if size > MOST_BYTES:
+        raise PicklingError(f"{what} takes {size:,} bytes, and a job stores at most {MOST_BYTES:,}")
 
 
 def store_value(value: object, what: str) -> bytes:
@@ -65,7 +65,7 @@ def load_value(data: bytes) -> Any:
 
 def store(value: object, what: str) -> bytes:
     body = pickled(value, what)
-    data = _within_limit(pickle.dumps((_present_setting(), body)), what)
+    check_size(len(data := pickle.dumps((_present_setting(), body))), what)
     return pickle.dumps((_BUILD, _programs_folder(), data))
 
 

@@ -13,18 +13,17 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from drumline.errors import ResumeError
 from drumline.protocol.call_messages import ExitMeaning, GetCleanEnds, ListCalls, LoggedCall, NoteCall
-from drumline.protocol.job_log_messages import log_secret
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import R, Request
+from drumline.system import encryption
 from drumline.system.encryption import OLD_TOKEN_VARIABLE, old_tokens
 
 if TYPE_CHECKING:
-    from cryptography.fernet import MultiFernet
-
     from drumline.runtime.session.session import Session
 
 _MARK = b"entry 8\n"  # The notes of earlier releases lack it, and are not read.
+_LABEL = "body of an entry"
 _PART_BYTES = 768 << 10
 _FIRST_PART, _FIRST_UNLOGGED = 2**31, 2**32  # Entries have the indices below the parts of their bodies.
 _MOST_PARTS = 1024
@@ -69,7 +68,7 @@ class JobLog:
         **fields: Any,
     ) -> Entry:
         """Raises `FencedError` if another process has taken the job over. The options are `NoteCall`'s."""
-        sealed = self._seal().encrypt(zlib.compress(body, 1)) if body else b""
+        sealed = encryption.seal(_compressed(body), self._key, _LABEL) if body else b""
         starts = range(0, len(sealed), _PART_BYTES)
         entry = Entry(next(self._indices), kind, fields | {"parts": len(starts)}, self.caller.attempt)
         for index, start in zip(_parts_of(entry), starts, strict=True):
@@ -79,18 +78,15 @@ class JobLog:
         return entry
 
     def body(self, entry: Entry) -> bytes:
-        from cryptography.fernet import InvalidToken
-
         if not (parts := _parts_of(entry)):
             return b""
         sealed = b"".join(each.note or b"" for each in self._list(parts.start, parts.stop))
-        try:
-            return zlib.decompress(self._seal().decrypt(sealed))
-        except InvalidToken:
+        if (opened := encryption.unseal(sealed, [self._key, *self._old_keys], _LABEL)) is None:
             raise ResumeError(
                 "what this job has stored is damaged, or is sealed with another token. Give that token "
                 f"with --env {OLD_TOKEN_VARIABLE}"
-            ) from None
+            )
+        return zlib.decompress(opened)
 
     def free(self, entry: Entry) -> None:
         """Drop the body of an entry. Call it only after adding the entry that makes the body needless."""
@@ -100,11 +96,6 @@ class JobLog:
     def find(self, kind: str, after: int = -1, /, **fields: Any) -> list[Entry]:
         found = (each for each in self.entries if each.kind == kind and each.index > after)
         return [each for each in found if fields.items() <= each.fields.items()]
-
-    def _seal(self) -> "MultiFernet":
-        from cryptography.fernet import Fernet, MultiFernet
-
-        return MultiFernet([Fernet(log_secret(key)) for key in (self._key, *self._old_keys)])
 
     def _list(self, start: int, stop: int) -> list[LoggedCall]:
         calls: list[LoggedCall] = []
@@ -134,6 +125,12 @@ class JobLog:
         (thread := threading.Thread(target=asyncio.run, args=[call()], daemon=True)).start()
         thread.join()
         return answer.result()
+
+
+def _compressed(body: bytes) -> bytes:
+    """Compressing takes 40 ms for each MB, so bytes such as a model's are only framed."""
+    sample = memoryview(body)[len(body) // 2 :][: 1 << 16] if len(body) > _PART_BYTES else b""
+    return zlib.compress(body, 0 if len(zlib.compress(sample, 1)) > 0.8 * len(sample) > 0 else 1)
 
 
 def _parts_of(entry: Entry) -> range:
