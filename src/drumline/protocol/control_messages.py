@@ -334,6 +334,7 @@ class Placement(Struct, frozen=True):
     generation: int
     leases: list[Lease]  # By rank. Neighbouring ranks share a node, and the most central nodes come first.
     saved: SavedCheckpoint | None  # Where this generation starts.
+    is_early: bool = False  # Old members may still run, so its own must do nothing but prepare.
 
 
 class AdmitGang(Request[Placement], id=116):
@@ -355,6 +356,19 @@ class AdmitGang(Request[Placement], id=116):
     crashing: list[str] = []  # Nodes on which its job's members keep dying.
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
     saved_step: int | None = None  # The newest that its driver knows of, which old records would lack.
+    may_be_early: bool = False  # Its driver runs none of the user's code in an early one before `AwaitStart`.
+
+
+class AwaitStart(Request[None], id=191):
+    """Wait until no member of an earlier generation can run.
+
+    Raises `FencedError` if this one is over, or its checkpoint is not the newest.
+    """
+
+    caller: Caller
+    run: str
+    generation: int
+    saved: Artifact | None
 
 
 class AbortGeneration(Request[None], id=117):

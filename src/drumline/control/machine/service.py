@@ -83,6 +83,7 @@ class ProgramService:
             messages.OpenRun: lambda call, request: runs.reply_run(call, runs.open(request)),
             messages.GetRun: lambda call, request: runs.reply_run(call, runs.get(request.run)),
             messages.AdmitGang: lambda call, request: generations.admit(call, run_of(request), request),
+            messages.AwaitStart: answering(lambda request: generations.await_start(run_of(request), request)),
             messages.AbortGeneration: answering(lambda r: generations.abort_for_driver(run_of(r), r)),
             messages.Commit: runs.commit,
             messages.StoreSummaries: answering(runs.store_summaries),

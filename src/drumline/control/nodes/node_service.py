@@ -113,7 +113,7 @@ class NodeService:
         self._membership.ward_leases.note_silent(id, quiet_at)
         is_unknown = id not in self._membership.live  # It never told this leader what it runs.
         for gang in self._runs.all.values():
-            if id in gang.nodes or (is_unknown and gang.record.live):
+            if id in gang.nodes or id in gang.left or (is_unknown and gang.record.state == "open"):
                 self._state.generations.hold_back(gang, quiet_at)
         for job in self._jobs.running.values():
             if job.record.node == id:
@@ -128,7 +128,7 @@ class NodeService:
         splits.review(self._membership.heard_since)
         if splits.may_be_at_work:
             for gang in self._runs.all.values():
-                self._state.generations.hold_back(gang, self._outbox.now + SPLIT_LOOK_S)
+                self._state.generations.hold_back(gang, self._outbox.now + SPLIT_LOOK_S, may_prepare=False)
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)

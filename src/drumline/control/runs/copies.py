@@ -91,8 +91,10 @@ class Copies:
         return own if all(volumes) else []
 
     def located(self, artifact: Artifact) -> SavedCheckpoint:
-        volumes = list(map(self._own_holders, artifact.with_volumes()[1:]))
-        return SavedCheckpoint(artifact, self.holders(artifact), volumes)
+        """A reader would wait for a quiet holder, so one is named only if there is no other."""
+        found, quiet = list(map(self._own_holders, artifact.with_volumes())), self._membership.quiet()
+        own, *volumes = ([node for node in nodes if node.id not in quiet] or nodes for nodes in found)
+        return SavedCheckpoint(artifact, own if all(volumes) else [], volumes)
 
     def nodes_of(self, artifact: Artifact) -> list[str]:
         """Those that hold any of it, if together they hold all."""

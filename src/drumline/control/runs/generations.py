@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.control.jobs.jobs import Jobs
 from drumline.control.machine.blame import Blame
-from drumline.control.machine.effects import Reply, RequestId
+from drumline.control.machine.effects import NotYet, Reply, RequestId
 from drumline.control.machine.history import EventLog
 from drumline.control.machine.outbox import Outbox
 from drumline.control.machine.schema import RunRecord
@@ -21,6 +21,7 @@ from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import (
     AbortGeneration,
     AdmitGang,
+    AwaitStart,
     GenerationAborted,
     Placement,
     SavedCheckpoint,
@@ -29,6 +30,8 @@ from drumline.protocol.move_messages import LeaseRelays
 from drumline.protocol.needs import Need
 from drumline.protocol.types import Lease
 from drumline.rpc.frames import FencedError, Request
+
+PREPARING_S = 5.0  # For at most this long before it can start, a generation holds its slots.
 
 
 @dataclass(eq=False, slots=True)
@@ -40,6 +43,8 @@ class GangRun:
     spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
     relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
     starts_after: float = 0.0  # Until then, members on a silent node may still wake.
+    prepares_after: float = 0.0
+    left: frozenset[str] = frozenset()  # The nodes of earlier generations, until a later one starts.
     is_displaced: bool = False  # A node that is stopping leaves it too little room, so its yield is a loss.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.
@@ -71,6 +76,9 @@ class GangRun:
 
     def leases_of(self, replica: int) -> list[HeldLease]:
         return [held for held in self.leases if held.lease.replica == replica]
+
+    def placed_after(self, request: AdmitGang) -> float:
+        return self.prepares_after if request.may_be_early else self.starts_after
 
     def is_live(self, generation: int) -> bool:
         return self.record.live and generation == self.record.current
@@ -124,7 +132,7 @@ class Generations:
         shape = *sizes, record.slots_per_worker, is_restarting
         ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
         ticket.memory = record.memory
-        ticket.starts_after, ticket.priority = gang.starts_after, self._jobs.priority_of(record.job)
+        ticket.starts_after, ticket.priority = gang.placed_after(request), self._jobs.priority_of(record.job)
         return ticket
 
     def _refit(self, gang: GangRun, ticket: Ticket) -> bool:
@@ -140,11 +148,27 @@ class Generations:
         self._outbox.save(record)
         return True
 
-    def hold_back(self, gang: GangRun, until: float) -> None:
+    def hold_back(self, gang: GangRun, until: float, may_prepare: bool = True) -> None:
         """Its members on a silent node may wake until then."""
         gang.starts_after = max(gang.starts_after, until)
+        gang.prepares_after = max(gang.prepares_after, until - PREPARING_S * may_prepare)
         if ticket := self._queue.tickets.get(gang.record.id):
-            ticket.starts_after = gang.starts_after
+            ticket.starts_after = gang.placed_after(ticket.request)
+
+    def await_start(self, gang: GangRun, request: AwaitStart) -> None:
+        if not gang.is_live(request.generation):
+            raise FencedError(gang.abort_reason)
+        if gang.record.saved != request.saved:
+            raise FencedError("the checkpoint that it had fetched is no longer the newest")
+        if not self._try_to_start(gang):
+            raise NotYet
+        self._outbox.confirm_term()
+
+    def _try_to_start(self, gang: GangRun) -> bool:
+        if self._outbox.now < gang.starts_after or self._queue.may_have_members(gang.left):
+            return False
+        gang.left = frozenset()
+        return True
 
     def note_yield(self, gang: GangRun) -> None:
         """Its next generation waits for its slots, however long that takes."""
@@ -235,7 +259,8 @@ class Generations:
     def adopt(self, gang: GangRun, lease: Lease) -> None:
         """Hold a lease of the live generation, such as one that an earlier leader granted."""
         if not gang.is_live(lease.generation):
-            return
+            gang.left |= {lease.node}
+            return self._table.ask_for_sign_of_life(self._table.machines[lease.node], self._outbox.now)
         held = self._table.add(lease, self._outbox.now)
         if lease.rank < 0:
             gang.relays[lease.rank] = held
@@ -250,8 +275,9 @@ class Generations:
         self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
     ) -> None:
         leases = [members[rank].lease for rank in range(len(members))]
+        is_early = not self._try_to_start(gang)
         for call in calls:
-            self.reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved))
+            self.reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved, is_early))
 
     def reply_with_saved(
         self, call: RequestId, gang: GangRun | None, build: Callable[[SavedCheckpoint | None], object]
@@ -267,7 +293,7 @@ class Generations:
     def _start(self, gang: GangRun, ticket: Ticket, room: Counter[Machine]) -> None:
         record, machines = gang.record, ticket.placed
         record.live, record.running, record.ended_by = True, None, "loss"
-        gang.is_displaced = False
+        gang.is_displaced, gang.left = False, gang.left | gang.nodes
         record.members = len(machines) if len(machines) != record.workers else None
         record.fewest = ticket.workers if ticket.workers < ticket.ranks else None
         gang.nodes = frozenset(machine.info.id for machine in machines)

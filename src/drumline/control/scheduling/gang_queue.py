@@ -247,7 +247,7 @@ class GangQueue:
             return None
         while self._uncleared and self._is_ready(ticket, self._uncleared[-1]):
             self._uncleared.pop()
-        if self._uncleared or self._may_have_members_left(ticket):
+        if self._uncleared or (not ticket.request.may_be_early and self.may_have_members(ticket.previous)):
             return None
         machines = Counter(ticket.machines)
         self.remove(ticket.run)
@@ -316,9 +316,9 @@ class GangQueue:
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
-    def _may_have_members_left(self, ticket: Ticket) -> bool:
-        """Until each of their nodes has answered the order to end them. A paused one falls silent."""
-        machines = filter(None, map(self._table.machines.get, ticket.previous))
+    def may_have_members(self, nodes: Iterable[str]) -> bool:
+        """Old ones, until each node has answered the order to end them. A paused one falls silent."""
+        machines = filter(None, map(self._table.machines.get, nodes))
         return any(each.asked_at is not None and not self._is_unresponsive(each) for each in machines)
 
     def _is_unresponsive(self, machine: Machine) -> bool:
@@ -440,6 +440,7 @@ class GangQueue:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
+        troubled.update(self._membership.quiet())
         needs = GangNeeds(
             ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers, request.crashing
         )

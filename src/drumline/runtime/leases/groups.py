@@ -78,6 +78,7 @@ async def admit(
     replicas: int = 1,
     saved_step: int | None = None,
     avoid: Collection[str] = (),
+    may_be_early: bool = False,
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever what it has said changes."""
     changed = asyncio.Event()
@@ -94,6 +95,7 @@ async def admit(
                 replicas=replicas,
                 saved_step=saved_step,
                 blocks_job=blocks_job,
+                may_be_early=may_be_early,
             )
             with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)

@@ -5,7 +5,7 @@ import contextlib
 import math
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, Literal
 
@@ -153,13 +153,17 @@ class WorkerLinks:
         request = SignalWorker(self._cluster.caller, lease.id, number)
         self._cluster.spawn_unchecked(self._nodes.call(lease.node, request))
 
-    def warm_up(self, libraries: tuple[str, ...], threads: int = 1) -> None:
-        """Have every node start a warm parent now, since a later worker may be placed on any."""
+    def keep_warm(self, libraries: tuple[str, ...], threads: int) -> Callable[[], object]:
+        """Have every node start a warm parent, also one that joins before the returned function is called."""
         cluster, preload = self._cluster, Preload(libraries, threads)
-        for node in cluster.nodes.values() if preload != PLAIN else ():
-            cluster.spawn_unchecked(
-                cluster.pool.call(node.address, WarmUp(cluster.caller, preload, self.libraries))
-            )
+
+        def warm_up(nodes: Iterable[NodeInfo], _: object = None) -> None:
+            request = WarmUp(cluster.caller, preload, self.libraries)
+            for node in nodes if preload != PLAIN else ():
+                cluster.spawn_unchecked(cluster.pool.call(node.address, request))
+
+        warm_up(cluster.nodes.values())
+        return cluster.on_nodes(warm_up)
 
     def on_hang_up(self, lease: Lease) -> None:
         if link := self._links.get(lease.id):  # One that outlasts resets has also refused a new connection.

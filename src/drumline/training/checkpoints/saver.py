@@ -183,8 +183,9 @@ class Saver:
     async def _save(self, artifact: Artifact, parts: list[ArtifactPart]) -> Artifact:
         session = self._session
         nodes, offer = session.drains.checkpoint_holders(), self._records.offer
-        busy = {*self._member_nodes, *session.health.shunned}
-        last = [[node for node in each if node not in session.health.shunned] for each in self._holders]
+        unwell = {*session.health.shunned, *session.quiet}
+        busy = {*self._member_nodes, *unwell}
+        last = [[node for node in each if node not in unwell] for each in self._holders]
         unsaved = self._first_unsaved = self._first_unsaved or artifact
         full: list[str] = []
         store = partial(store_artifact, session.pool, nodes, session.caller)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from drumline.errors import ActorDiedError, Error, GangFailedError, OutOfSpaceError
 from drumline.protocol.control_messages import (
     AbortGeneration,
+    AwaitStart,
     GenerationAborted,
     Placement,
     YieldWanted,
@@ -23,6 +24,7 @@ from drumline.protocol.status_messages import MemberStatus
 from drumline.protocol.types import Artifact, Lease
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection
+from drumline.rpc.frames import FencedError
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
 from drumline.runtime.tasks.remote import ActorClass
@@ -54,6 +56,10 @@ _NOTICES: tuple[type, ...] = (
 )
 
 
+async def _until(event: asyncio.Event) -> None:
+    await event.wait()
+
+
 class Generation:
     """Owns the members and the tasks of one generation, and leaves none running when `run` returns."""
 
@@ -70,6 +76,7 @@ class Generation:
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
         self._roll_called = asyncio.Event()
+        self._is_early, self._released = placement.is_early, asyncio.Event()
         self._members: list[ActorHandle] = []
         self.tasks = BackgroundTasks(lambda error: self.handle(state.DriverFailed(error)))
         self.key = os.urandom(32)
@@ -99,6 +106,8 @@ class Generation:
                 self._members.append(placed.remote(self.key))
                 self.tasks.spawn(self._follow_member(rank))
             self.tasks.spawn(self._tick())
+            if self._is_early:
+                self.tasks.spawn(self._await_start())
             if not all(lease.slots for lease in self._leases):
                 spread = partial(self._yielding.want_end, SpreadError("its ranks spread out over more slots"))
                 self.tasks.spawn(self._owner.spreading.watch(self._run, self.number, spread))
@@ -127,7 +136,8 @@ class Generation:
         spec = self._spec
         if spec.initial:
             spec = replace(spec, initial=spec.initial.for_rank(sender.rank))
-        return Launch(sender, spec, self._session.address, peers, self._snapshot_group, resumption, relay)
+        launch = Launch(sender, spec, self._session.address, peers, self._snapshot_group, resumption, relay)
+        return replace(launch, is_early=self._is_early)
 
     def move(self, rank: int, node: str, pid: int | None) -> None:
         """Another replica leads this rank. The saver and the state share the list of nodes."""
@@ -189,6 +199,16 @@ class Generation:
     def _on_worker_end(self, lease: Lease, cause: EndCause) -> None:
         if (lease.pool, lease.generation) == (self._run, self.number):
             self.handle(state.ProcessEnded(cause))
+
+    async def _await_start(self) -> None:
+        session, saved = self._session, self._start.saved.artifact if self._start else None
+        try:
+            with session.waiting_for("its old members on a silent node to be ended"):
+                await session.leader.call(AwaitStart(session.caller, self._run, self.number, saved))
+        except FencedError as error:
+            return self.handle(state.NoBetterCause(str(error)))
+        self._is_early = False
+        self._released.set()
 
     async def _follow_member(self, rank: int) -> None:
         member = self._members[rank]
@@ -255,7 +275,9 @@ class Generation:
             case GenerationAborted():
                 self._replicas.handle(Closing())
             case messages.AwaitRollCall():
-                return self.tasks.spawn(self._await_roll_call())
+                return self.tasks.spawn(_until(self._roll_called))
+            case messages.AwaitRelease():
+                return self.tasks.spawn(_until(self._released))
             case messages.ReadSavedBlob(digest=digest) if self._start:
                 return self.tasks.spawn(self._start.blob(digest), is_awaited=True)
             case messages.MemberCutOff():
@@ -289,9 +311,6 @@ class Generation:
     def _has_filled_up(self, failed: messages.MemberFailed) -> bool:
         is_full = self._nodes[failed.sender.rank] in self._session.health.full - self._full_at_start
         return is_full and failed.error.startswith(OutOfSpaceError.__name__)
-
-    async def _await_roll_call(self) -> None:
-        await self._roll_called.wait()
 
     def _on_summary(self, summary: StepSummary) -> None:
         try:
