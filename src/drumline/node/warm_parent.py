@@ -25,7 +25,7 @@ from drumline.system import linux, seccomp
 WORKER_MODULE = "drumline.runtime.worker"
 # Loaded once for the node, if it has memory to spare, so that no executor or member has to import them.
 # What these import is Drumline's own business, so it is not compared with the program's libraries.
-_ENGINES = "drumline.runtime", "drumline.data", "drumline.training"
+_ENGINES = "drumline.runtime", "drumline.data", "drumline.training", "drumline.steps"
 _EXECUTOR_MODULE = "drumline.data.operators.executor"
 AHEAD_MODULES = (
     _EXECUTOR_MODULE,
@@ -41,6 +41,9 @@ AHEAD_MODULES = (
     "drumline.data.formats.json.reader",
     "drumline.data.formats.parquet.reader",
     "drumline.training.member.actor",
+    "drumline.training.api",  # A module that names `dl.Gang` loads all of the public ones.
+    "drumline.steps.api",
+    "drumline.data.api",
     "drumline.data.block_stream",
     "numpy.ma",
     "cryptography.hazmat.primitives.ciphers.aead",

@@ -42,6 +42,7 @@ REST_PER_NEIGHBOUR_S = 0.001  # Its nodes also send fewer heartbeats, to spare t
 MAX_SILENCE_S = 30.0
 HEARING_S = 0.25
 QUIET_S = 2 * PING_INTERVAL_S  # A busy node's pulse has come by then.
+NEWCOMER_S = 10.0
 HELD_UP_S = 8.0  # More, for a node that the leader can see waiting for its host.
 LATENESS_HALF_LIFE_S = 10.0
 REPORT_WAIT_S = 3.0
@@ -410,6 +411,9 @@ class Membership:
         late = takewhile(lambda member: member.heard_at < since, self._by_last_heard.values())
         ids = sorted(member.info.id for member in late if member.heard_at + member.rest_s < since)
         return ids if 2 * len(ids) <= len(self.live) else []
+
+    def newcomers(self) -> list[str]:
+        return [id for id, each in self.live.items() if self._outbox.now - each.connected_at < NEWCOMER_S]
 
     def _excuse(self, member: MemberNode, excess_s: float) -> bool:
         """Load can keep even a node's pulse from running."""

@@ -441,6 +441,10 @@ class GangQueue:
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
         troubled.update(self._membership.quiet())
+        if ticket.restarting:  # A node that has just joined is still loading the libraries.
+            unready = {*troubled, *request.avoid, *request.crashing, *self._membership.newcomers()}
+            ready = (slots // ticket.slots_per_worker for node, slots in room if node.id not in unready)
+            troubled.update(self._membership.newcomers() if sum(ready) >= ticket.ranks else ())
         needs = GangNeeds(
             ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers, request.crashing
         )

@@ -1,0 +1,92 @@
+"""A generation is placed while the old leases run out, and starts only once they have."""
+
+import pytest
+
+from drumline.control.nodes.membership import NEWCOMER_S
+from drumline.protocol import control_messages as messages
+from drumline.protocol.control_messages import MIN_WARD_LEASE_S
+from drumline.rpc.frames import FencedError
+from tests.control.harness import Bench
+
+
+def admit(program, run, after):
+    return program.send(messages.AdmitGang(program.caller, run.id, after, None, may_be_early=True))
+
+
+def await_start(program, run, placement):
+    saved = placement.saved and placement.saved.artifact
+    return program.send(messages.AwaitStart(program.caller, run.id, placement.generation, saved))
+
+
+def lose_a_member(bench):
+    """Its node also holds the checkpoint. The gang has given up, and the leader has not."""
+    program = bench.program()
+    first = admit(program, run := program.open_run(1), -1).result()
+    assert not first.is_early
+    home = first.leases[0].node
+    program.commit(run, 1, holders=[home, next(id for id in bench.nodes if id != home)]).result()
+    bench.wait(1)
+    bench.nodes[home].is_silent = True
+    bench.wait(1.5)
+    return program, run, home, admit(program, run, 0).result()
+
+
+def test_it_is_placed_away_from_the_silent_node_and_starts_when_the_lease_is_over():
+    program, run, home, second = lose_a_member(bench := Bench())
+    assert second.is_early and home in bench.machine._membership.live
+    assert home not in {second.leases[0].node, *(each.id for each in second.saved.holders)}
+    starting = await_start(program, run, second)
+    bench.wait(MIN_WARD_LEASE_S - 1.5 + 0.5)
+    assert not starting.done
+    bench.wait(0.5)
+    starting.result()
+
+
+def test_it_starts_at_once_if_the_node_answers_after_all():
+    program, run, home, second = lose_a_member(bench := Bench())
+    starting = await_start(program, run, second)
+    bench.nodes[home].is_silent = False
+    bench.register(home)
+    bench.wait(0.1)
+    starting.result()
+    assert not bench.nodes[home].leases
+
+
+def test_a_new_leader_waits_too_though_no_record_names_the_old_members():
+    program, run, home, second = lose_a_member(bench := Bench())
+    bench.restart_controller(reporting=[id for id in bench.nodes if id != home])
+    program.reconnect()
+    starting = await_start(program, run, second)
+    bench.wait(MIN_WARD_LEASE_S)
+    assert not starting.done
+    bench.wait(1)
+    starting.result()
+
+
+def test_a_generation_that_is_lost_before_it_starts_passes_its_wait_on():
+    program, run, _, second = lose_a_member(bench := Bench())
+    starting = await_start(program, run, second)
+    bench.end_lease(second.leases[0])
+    bench.wait(0.1)
+    with pytest.raises(FencedError):
+        starting.result()
+    starting = await_start(program, run, admit(program, run, 1).result())
+    bench.wait(2.5)
+    assert not starting.done
+    bench.wait(1)
+    starting.result()
+
+
+def test_it_does_not_start_from_another_checkpoint_than_the_newest():
+    program, run, _, second = lose_a_member(Bench())
+    with pytest.raises(FencedError, match="no longer the newest"):
+        program.call(messages.AwaitStart(program.caller, run.id, second.generation, None))
+
+
+def test_a_restart_passes_over_a_node_that_has_just_joined():
+    (bench := Bench(nodes=3, slots=1)).wait(NEWCOMER_S)
+    program = bench.program()
+    home = admit(program, run := program.open_run(1), -1).result().leases[0].node
+    new, old = (id for id in bench.nodes if id != home)
+    bench.kill(new), bench.register(new), bench.kill(home)
+    assert admit(program, run, 0).result().leases[0].node == old
