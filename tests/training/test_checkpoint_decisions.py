@@ -115,6 +115,18 @@ def test_the_pace_follows_the_rate_of_loss():
     assert lives.pace.interval_s == pytest.approx(100)
 
 
+def test_other_machines_deaths_and_a_lost_programs_past_set_the_pace_too():
+    lives = Lives()
+    for _ in range(40):
+        lives.now += 5
+        lives.pace.on_machine_lost(gangs_share=1 / 6)
+    assert lives.pace.interval_s == pytest.approx(6) and not lives.pace.is_starved
+    lives.now += 100_000
+    assert lives.pace.interval_s == pytest.approx(100)
+    (lives := Lives()).pace.on_taken_over(life_s=30)
+    assert lives.pace.interval_s == pytest.approx(6)
+
+
 def test_a_gang_that_was_lost_twice_without_saving_saves_at_once():
     lives = Lives()
     lives.lose_after(60)
