@@ -244,6 +244,24 @@ def test_the_process_that_holds_torch_ready_ends_after_its_job(cluster):
     wait_for(lambda: parents() == 0, "their end")
 
 
+def test_a_node_that_joins_during_a_run_gets_torch_ready_too(make_cluster):
+    cluster = make_cluster(nodes=3, slots=1, memory="128MB")
+    cluster.kill("n2")
+    cluster.wait_for_node("n2", "dead")
+    program = cluster.start("""
+        import time, torch, drumline as dl
+        dl.train(lambda gang: (print("began"), time.sleep(600)), workers=1)
+    """)
+    program.wait_for_output("began")
+    cluster.up()
+
+    def is_ready():
+        with contextlib.suppress(psutil.Error):
+            return any("torch" in child.cmdline() for child in psutil.Process(cluster.pid("n2")).children())
+
+    wait_for(is_ready, "the new node to prepare")
+
+
 @pytest.mark.parametrize(
     "make",
     [
