@@ -42,6 +42,17 @@ def test_it_is_placed_away_from_the_silent_node_and_starts_when_the_lease_is_ove
     starting.result()
 
 
+@pytest.mark.parametrize("silent", [0, 1])
+def test_the_sound_end_of_a_silent_link_keeps_its_member(silent):
+    program = (bench := Bench(slots=1)).program()
+    run = program.open_run(2)
+    homes = [each.node for each in admit(program, run, -1).result().leases]
+    bench.nodes[homes[silent]].is_silent = True
+    bench.wait(1.5)
+    request = messages.AdmitGang(program.caller, run.id, 0, None, [tuple(homes)], may_be_early=True)
+    assert {each.node for each in program.call(request).leases} & {*homes} == {homes[1 - silent]}
+
+
 def test_it_starts_at_once_if_the_node_answers_after_all():
     program, run, home, second = lose_a_member(bench := Bench())
     starting = await_start(program, run, second)

@@ -440,11 +440,7 @@ class GangQueue:
         request = ticket.request
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
-        troubled.update(self._membership.quiet())
-        if ticket.restarting:  # A node that has just joined is still loading the libraries.
-            unready = {*troubled, *request.avoid, *request.crashing, *self._membership.newcomers()}
-            ready = (slots // ticket.slots_per_worker for node, slots in room if node.id not in unready)
-            troubled.update(self._membership.newcomers() if sum(ready) >= ticket.ranks else ())
+        room = self._ready_for(ticket, room, troubled) if ticket.restarting else room
         needs = GangNeeds(
             ticket.ranks, TYPICAL_LOAD, *past, request.replicas, troubled, ticket.workers, request.crashing
         )
@@ -453,6 +449,19 @@ class GangQueue:
         assert len(placed) == ticket.ranks, "a gang is placed only where it fits"
         used = Counter({node: min(count, node.room) for node, count in Counter(placed).items()})
         return [machines[node.id] for node in placed], [machines[node.id] for node in used.elements()]
+
+    def _ready_for(
+        self, ticket: Ticket, room: list[tuple[NodeInfo, int]], troubled: set[str]
+    ) -> list[tuple[NodeInfo, int]]:
+        """If sound nodes suffice, without those that may be lost or are still loading the libraries."""
+        unwell = {*troubled, *ticket.request.avoid, *ticket.request.crashing}
+        if ticket.processor is not None:
+            unwell.update(node.id for node, _ in room if not self._is_of_its_kind(ticket, node))
+        for unready in self._membership.quiet(), self._membership.newcomers():
+            rest = [each for each in room if each[0].id not in unready]
+            fitting = sum(slots // ticket.slots_per_worker for node, slots in rest if node.id not in unwell)
+            room = rest if fitting >= ticket.ranks else room
+        return room
 
     def _is_batch_turn(self, priority: int) -> bool:
         """Batch work that gangs have shut out gets the slots for half as long as it waited."""
