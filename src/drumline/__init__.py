@@ -34,7 +34,8 @@ def _public_names() -> list[str]:
 
 if not TYPE_CHECKING:
     # From now on, so that workers get the user's modules as they were imported, whatever is on disk later.
-    import_module("drumline.runtime.variables.finder").begin()
+    if not sys.flags.no_site:  # Supervisors and wardens run none of those, and must be small.
+        import_module("drumline.runtime.variables.finder").begin()
 
     # Nodes and controllers import this package too, and must not pay for NumPy and Polars.
     def __getattr__(name: str) -> Any:

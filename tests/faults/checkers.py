@@ -254,22 +254,15 @@ def _out_of_reach(record, at):
     return machines(cuts) - machines(record[Healed])
 
 
-BY_SHARING = ", which its ranks without slots explain"
-SHARING_RANK_BYTES = SLOT_BYTES // 2
-
-
 def bounded_and_whole(evidence):
     """5. Memory stays within its bounds, and batch work loses nothing. Promise 2 counts the job's rows."""
     limit = evidence.store_bytes + evidence.slots * SLOT_BYTES
-    without_slots = {each.pid for each in evidence.record[Began] if not each.has_slot}
     for sample in evidence.record[Sampled]:
         for node, shared in sample.shared_bytes.items():
             if shared > evidence.store_bytes:
                 yield f"the store of {node} took {shared:,} bytes, and may take {evidence.store_bytes:,}"
             if (whole := shared + sample.private_bytes[node]) > limit:
-                sharing = len(without_slots.intersection(sample.running.get(node, ())))
-                cause = BY_SHARING * (whole <= limit + sharing * SHARING_RANK_BYTES)
-                yield f"{node} took {whole:,} bytes in all, and may take {limit:,}{cause}"
+                yield f"{node} took {whole:,} bytes in all, and may take {limit:,}"
     for computed in evidence.record[Computed]:
         if computed.answer != computed.expected:
             yield f"the {computed.what} beside the job gave {computed.answer}, not {computed.expected}"

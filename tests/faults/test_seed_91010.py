@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.faults.checkers import BY_SHARING
 from tests.faults.random_runs import run_seed
 from tests.faults.trial import RESIZING, prepare
 from tests.support.network import namespaces_work
@@ -13,7 +12,4 @@ def test_a_crowded_gang_breaks_no_promise(small_logs, tmp_path):
     if not namespaces_work():
         pytest.skip("needs iproute2, nftables and the right to make network namespaces")
     outcome = run_seed(91010, prepare(small_logs, tmp_path, **RESIZING), tmp_path)
-    problems = [each for found in outcome.problems.values() for each in found]
-    assert [each for each in problems if BY_SHARING not in each] == []
-    if problems:  # Samples can miss it.
-        pytest.xfail("these stores are too small to give room to the ranks that share slots")
+    assert outcome.problems == {}

@@ -27,6 +27,7 @@ WORKER_MODULE = "drumline.runtime.worker"
 # What these import is Drumline's own business, so it is not compared with the program's libraries.
 _ENGINES = "drumline.runtime", "drumline.data", "drumline.training", "drumline.steps"
 _EXECUTOR_MODULE = "drumline.data.operators.executor"
+_GENERATORS_MODULE = "drumline.training.member.state.library_generators"
 AHEAD_MODULES = (
     _EXECUTOR_MODULE,
     "drumline.data.logical.lowered",
@@ -86,6 +87,8 @@ def _load(modules: Iterable[str]) -> None:
         if not name.startswith(_ENGINES):
             sys.modules[WORKER_MODULE].note_preloaded(sys.modules.keys() - known)
     sys.modules[WORKER_MODULE].record.note_libraries()
+    if generators := sys.modules.get(_GENERATORS_MODULE):
+        generators.note_libraries()
     gc.freeze()  # A collection in a worker would otherwise copy every page that holds an object.
     gc.enable()
     linux.return_free_memory()

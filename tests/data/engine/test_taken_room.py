@@ -3,14 +3,21 @@
 import contextlib
 import os
 import time
+import weakref
+from concurrent.futures import ThreadPoolExecutor, wait
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data.operators import codec
+from drumline.data.operators.block_room import room_for
+from drumline.data.operators.steps import whole_block
 from drumline.runtime.context import current_worker
 from tests.data.engine.test_node_memory import BOUND_MB, check_bound, own_nodes_mb
+from tests.faults import outside
 from tests.support.waiting import wait_for
 
 STORE_MB = 640
@@ -78,6 +85,54 @@ def test_a_large_block_is_whole_after_an_expression_and_when_it_is_returned(full
     assert rows.map_batches(lambda frame: frame).materialize().count() == count
 
 
+def test_widened_blocks_that_wait_for_room_keep_to_the_bound(full_store):
+    def measure(frame):
+        time.sleep(0.5)
+        return frame.select(pl.len(), pl.sum("id"), last=pl.col("wide").last().arr.last(), mb=whole_mb())
+
+    rows, count = full_store(slots=3), 2_400_000
+    widened = dl.range(3 * count, blocks=3).with_columns(
+        wide=pl.concat_arr(pl.col("id") + at for at in range(5))
+    )
+    found = widened.map_batches(measure).collect()
+    assert found["len"].to_list() == [count] * 3 and found["id"].sum() == sum(range(3 * count))
+    assert found["last"].to_list() == [count * at + 3 for at in (1, 2, 3)]
+    assert found["mb"].max() <= STORE_MB + 3 * BOUND_MB
+    assert rows.count() == 60 * 2**20
+
+
+def test_a_block_that_outgrows_its_room_waits_on_disk_and_not_in_memory():
+    def frames():
+        for at in range(8):
+            yield (
+                made := pl.select(id=pl.int_range(at << 20, at + 1 << 20), kind=pl.lit("a", pl.Categorical))
+            )
+            alive.append(weakref.ref(made))
+            del made
+
+    def take_room(least, wanted):
+        asked.append((least, sum(each() is not None for each in alive)))
+        return least, lambda: None
+
+    alive, asked, store = [], [], SimpleNamespace(take_room=take_room)
+    [block] = whole_block("f", None, 0, SimpleNamespace(store=store), frames())
+    assert block["id"].equals(pl.int_range(8 << 20, eager=True)) and block.schema["kind"] == pl.Categorical
+    assert asked[-1] == (room_for(codec.size_of(block)), 0)
+
+
+def test_what_a_function_makes_of_its_first_frame_takes_room(full_store):
+    def expand(frame):
+        mb = whole_mb()
+        ids = pl.select(id=pl.int_range(frame.height * 16_000))
+        return ids.with_columns(mb=max(mb, whole_mb()) * bool(frame["id"][0]))  # The first has no warning.
+
+    rows = full_store(slots=1)
+    seeds = dl.range(4 * 1024).repartition(4).select("id")
+    made = seeds.map_batches(expand).map_batches(lambda frame: frame.select(pl.max("mb"), after=whole_mb()))
+    assert max(made.collect().max().row(0)) <= STORE_MB + BOUND_MB
+    assert rows.count() == 60 * 2**20
+
+
 def test_scattering_rows_of_one_byte_keeps_to_the_bound(make_cluster, monkeypatch):
     def fit(gang):
         return sum(len(batch["x"]) for epoch in gang.epochs(1) for batch in epoch.batches(100_000))
@@ -88,3 +143,22 @@ def test_scattering_rows_of_one_byte_keeps_to_the_bound(make_cluster, monkeypatc
     with dl.connect():
         rows = dl.range(count := 40_000_000, blocks=2).select(x=(pl.col("id") % 100).cast(pl.Int8))
         assert check_bound(cluster, lambda: dl.train(fit, rows, workers=1), slots=2).values == [count]
+
+
+@pytest.mark.parametrize("kind", [pl.Int8, pl.Int32, pl.Int64])
+def test_narrow_scattered_rows_keep_to_the_bound_of_a_lone_slot(make_cluster, monkeypatch, kind):
+    def fit(gang):
+        return sum(len(batch["x"]) for epoch in gang.epochs(1) for batch in epoch.batches(100_000))
+
+    cluster = make_cluster(nodes=1, slots=1, memory="64MB")
+    monkeypatch.setenv("DRUMLINE_DIR", str(cluster.dir))
+    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+    pids, disks = {"n0": cluster.pid("n0")}, {"n0": cluster.disk("n0")}
+    with dl.connect(), ThreadPoolExecutor() as pool:
+        rows = dl.range(count := 40_000_000, blocks=2).select(x=(pl.col("id") % 100).cast(kind))
+        running, most = pool.submit(dl.train, fit, rows, workers=1), 0
+        while wait([running], 0.01).not_done:
+            sample = outside.sample(pids, disks)
+            most = max(most, sample.shared_bytes["n0"] + sample.private_bytes["n0"] >> 20)
+    print(most)
+    assert running.result().values == [count] and most <= 64 + BOUND_MB

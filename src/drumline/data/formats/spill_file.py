@@ -1,4 +1,4 @@
-"""What a reader has no room for, in a file on the node's disk."""
+"""What a task has no room for, in a file on the node's disk."""
 
 import contextlib
 import io
@@ -63,4 +63,4 @@ def _using_disk() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise OutOfSpaceError(f"a large row group cannot be kept on the node's disk: {error}") from None
+        raise OutOfSpaceError(f"large rows cannot be kept on the node's disk: {error}") from None

@@ -6,6 +6,7 @@ slow, so together they hold the sum of their peaks. See journal/executor-memory.
 
 import contextlib
 import ctypes
+import functools
 import mmap
 import os
 import struct
@@ -17,6 +18,9 @@ from typing import Any
 import numpy as np
 import polars._plr as plr
 
+from drumline.errors import Error
+from drumline.protocol.types import NodeInfo
+from drumline.storage.object_client import Store
 from drumline.system import linux
 
 SLOT_BYTES = 150 * 2**20  # What promise 5 allows.
@@ -65,16 +69,24 @@ def return_polars_memory() -> None:
         _mallctl(b"arena.4096.purge", None, None, None, 0)  # 4096 stands for all arenas.
 
 
-def start_limiting(slots: int, unused_store_bytes: Callable[[], int]) -> None:
+def start_limiting(node: NodeInfo, store: Store) -> None:
     """The promise is for the store and the slots together, so these may have what the store does not use."""
     linux.use_one_heap()  # Each thread's own would keep its own peak.
+    slots = max(node.slots, 1)
     least_bytes = linux.anonymous_bytes() + SLOT_BYTES - NODE_BYTES // slots - MARGIN_BYTES
     count_workers = _worker_counter()
 
+    @functools.cache
+    def take_room() -> None:
+        with contextlib.suppress(Error):
+            store.take_room(0, min(IDLE_WORKER_BYTES, node.store_capacity // 3), is_lasting=True)
+
     def limit() -> int:
-        lent_bytes = max(unused_store_bytes() - UNLENT_BYTES, 0) // slots
+        lent_bytes = max(store.untouched_bytes() - UNLENT_BYTES, 0) // slots
         # Members that have lent their slots stay in memory, and relays have none.
         owed_bytes = max(count_workers() - slots, 0) * IDLE_WORKER_BYTES // slots
+        if slots == 1 and owed_bytes > lent_bytes:  # A lone slot bears the node too, and has less than that.
+            take_room()
         return least_bytes + min(lent_bytes - owed_bytes, MOST_BORROWED_BYTES)
 
     threading.Thread(target=_keep_within, args=[limit], daemon=True).start()

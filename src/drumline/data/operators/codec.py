@@ -129,7 +129,10 @@ class Codec:
         if not (filled := list(filter(None, parcels))):
             return self.empty
         batch = self.flat.read(filled) if len(filled) > _FEW_PARCELS and self.flat else None
-        return _cast(pl.DataFrame(self._read(filled) if batch is None else batch), self._from_portable)
+        return self.frame_of(self._read(filled) if batch is None else batch)
+
+    def frame_of(self, batch: pa.RecordBatch) -> pl.DataFrame:
+        return _cast(pl.DataFrame(batch), self._from_portable)
 
     def _read(self, parcels: list[memoryview]) -> pa.RecordBatch:
         schema = self._stacking.stacked_schema if self._stacking else self._arrow_schema

@@ -9,10 +9,11 @@ from typing import Any
 import numpy as np
 import polars as pl
 
+from drumline.data.formats.spill_file import spill_file
 from drumline.data.logical.expressions import plan_errors
 from drumline.data.operators import codec
 from drumline.data.operators.batching import flat_map, handed_over, transform
-from drumline.data.operators.block_room import BlockRoom
+from drumline.data.operators.block_room import BlockRoom, ResultRoom, parked
 from drumline.data.operators.context import Context, Frames
 from drumline.data.planner import sizes
 from drumline.errors import PlanError, TaskError
@@ -106,18 +107,22 @@ class CallFunction:
     memory: int = 0
 
     def __call__(self, context: Context, frames: Frames) -> Frames:
+        with contextlib.closing(ResultRoom(context, self.label)) as room:
+            yield from self._on_each(context, room, frames)
+
+    def _on_each(self, context: Context, room: ResultRoom, frames: Frames) -> Frames:
         allowed_bytes, growth = TRIAL_BYTES, 1.0
         if self.declared is not None:
             yield pl.DataFrame(schema=self.declared)
         for frame in frames:
             if frame.is_empty() and context.position == 0 and self.declared is None:
                 with contextlib.suppress(TaskError):
-                    yield from (result.clear() for result in self._call(context, frame))
+                    yield from (result.clear() for result in self._call(room, frame))
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
                 given, largest = frame.slice(start, rows), 1
-                for result in self._call(context, given):
+                for result in self._call(room, given):
                     largest = max(largest, codec.size_of(result))
                     yield result
                     del result
@@ -133,27 +138,30 @@ class CallFunction:
         function: Callable[..., Any] = self.function() if is_class else self.function
         return function
 
-    def _call(self, context: Context, frame: pl.DataFrame) -> Frames:
+    def _call(self, room: ResultRoom, frame: pl.DataFrame) -> Frames:
         for result in self._results(frame):
             if not isinstance(result, pl.DataFrame):
                 raise TaskError(
                     f"{self.label} must return a polars.DataFrame or yield several, not "
                     f"{type(result).__module__}.{type(result).__qualname__}"
                 )
-            result = _with_own_arrays(result)
-            if self.declared is None:
-                if result.width:
-                    yield result
-            elif result.height:
-                if codec.common_schema([self.declared, result.schema], self.label) != self.declared:
-                    raise PlanError(f"{self.label}: declared {self.declared}, and gave {result.schema}")
-                yield codec.conform(result, self.declared)
+            room.note(codec.size_of(result) - codec.size_of(frame))
+            held = [result]
+            del result
+            yield from self._checked(_with_own_arrays(held.pop()))
+
+    def _checked(self, result: pl.DataFrame) -> Frames:
+        if self.declared is None:
+            return handed_over([result] * bool(result.width))
+        if result.height and codec.common_schema([self.declared, result.schema], self.label) != self.declared:
+            raise PlanError(f"{self.label}: declared {self.declared}, and gave {result.schema}")
+        return handed_over([codec.conform(result, self.declared)] if result.height else [])
 
     def _results(self, frame: pl.DataFrame) -> Iterable[object]:
         try:
-            result = self._callable(frame)
-            several = isinstance(result, list | tuple) or hasattr(result, "__next__")
-            yield from result if several else [result]
+            made = [self._callable(frame)]
+            several = isinstance(made[0], list | tuple) or hasattr(made[0], "__next__")
+            yield from made.pop() if several else handed_over(made)
         except (Exception, SystemExit, pl.exceptions.PanicException) as error:
             raise task_error(error, self.label) from None
 
@@ -164,7 +172,9 @@ def _with_own_arrays(frame: pl.DataFrame) -> pl.DataFrame:
         return frame
     rows = pl.Series(np.arange(frame.height, dtype=np.uint32))
     kept = pl.String, pl.Binary, pl.Boolean, pl.Null, pl.Object  # None has NumPy's layout.
-    return pl.DataFrame({e.name: e if e.dtype in kept else e[rows] for e in frame})
+    columns = frame.get_columns()
+    del frame  # So that each column goes once it is copied.
+    return pl.DataFrame({e.name: e if e.dtype in kept else e[rows] for e in handed_over(columns)})
 
 
 def rows_that_show_types(context: Context, frames: Frames) -> Frames:
@@ -205,20 +215,27 @@ def whole_block(
     label: str, widest_bytes: int | None, likely_bytes: int, context: Context, frames: Frames
 ) -> Frames:
     """The partition as one frame, unless expressions have widened it past `widest_bytes`."""
-    held, size, frames = list[pl.DataFrame](), 0, iter(frames)
-    with contextlib.closing(BlockRoom(context.store, label)) as room:
+    held, on_disk, size, frames = list[pl.DataFrame](), list[Callable[[], pl.DataFrame]](), 0, iter(frames)
+    with contextlib.closing(BlockRoom(context.store, label)) as room, contextlib.ExitStack() as cleanup:
         for frame in frames:
             size += codec.size_of(frame)
             held.append(frame)
             del frame
             if widest_bytes is not None and size > widest_bytes:
+                yield from (read() for read in on_disk)
                 yield from handed_over(held)
                 break
-            room.hold(size, likely_bytes if size <= likely_bytes else 2 * size, widest_bytes is not None)
-        if held:
+            if on_disk or not room.covers(size, likely_bytes):  # It asks again once its size is known.
+                if not on_disk:
+                    file = cleanup.enter_context(spill_file())
+                on_disk += transform(partial(parked, file), handed_over(held))
+                room.close()
+        else:
             room.hold(size)
-            held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
-            yield held.pop()
+            held += (read() for read in on_disk)
+            if held:
+                held = [codec.merge([frame for frame in held if frame.height] or held[:1])]
+                yield held.pop()
     yield from frames
 
 

@@ -19,6 +19,11 @@ class Version:
         return self._number.value, getattr(self._table, "default_factory", None)
 
 
+def at(address: int) -> int:
+    """The number of a live dict, whose page this leaves unwritten."""
+    return ctypes.c_uint64.from_address(address + _OFFSET).value
+
+
 def _is_counted() -> bool:
     """Python 3.14 has dropped the number."""
     table = dict.fromkeys(range(_LEAST_ENTRIES))
@@ -30,8 +35,8 @@ def _is_counted() -> bool:
     return len(seen) == 4
 
 
-_IS_COUNTED = _is_counted()
+IS_COUNTED = _is_counted()
 
 
 def has_version(value: Any) -> bool:
-    return _IS_COUNTED and type(value) in _KINDS and len(value) >= _LEAST_ENTRIES
+    return IS_COUNTED and type(value) in _KINDS and len(value) >= _LEAST_ENTRIES

@@ -127,9 +127,12 @@ class Rules(Struct, frozen=True):
         if not self.shuffle:
             return np.arange(rows)
         # Sorting keys that end in their own index is several times faster than `argsort`.
-        keys = self.draw((rows,), _ROWS, epoch, rank) << 32 | np.arange(rows, dtype=np.uint64)
+        keys = self.draw((rows,), _ROWS, epoch, rank)
+        keys <<= 32  # All in place, since narrow rows take less than their keys.
+        keys |= np.arange(rows, dtype=np.uint32)
         keys.sort()
-        return (keys & 0xFFFFFFFF).astype(np.intp)
+        keys &= 0xFFFFFFFF
+        return keys.view(np.intp)
 
     def draw(self, shape: tuple[int, ...], *stream: int) -> NDArray[np.uint64]:
         # NumPy promises the same raw bits in every version, but not the same permutations.

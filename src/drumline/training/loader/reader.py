@@ -24,6 +24,7 @@ from drumline.training.loader.messages import AskForRows, RowsAwaited, RowsReach
 from drumline.training.loader.read_ahead import LARGEST_GROUP, ReadAhead
 from drumline.training.loader.resizing import Resizes
 
+MOST_ORDERED_ROWS = 2**19  # In the orders that are kept for later buffers, at 8 bytes each.
 BUFFERS_KNOWN_AHEAD = 16  # All ranks ask at once, and the driver answers them in turn.
 MOST_OPEN_SPARES = 3
 FEWEST_ROWS_COPIED = 256  # At a time: each copy has a fixed cost for every column.
@@ -83,7 +84,7 @@ class RowReader:
         self._owes_reads = False
         self._slab_layout = lru_cache(maxsize=4)(SlabLayout)
         # An epoch's buffers have few lengths, and drawing an order costs more than applying it.
-        self._buffer_order = lru_cache(maxsize=4)(recipient.ticket.rules.buffer_order)
+        self._orders: dict[tuple[int, int, int], NDArray[np.intp]] = {}  # Least recently used first.
 
     def take(self, may_wait: bool = True) -> RowBatch | EpochEnd | None:
         """None if it would have to wait and may not. The driver ends the gang if rows cannot be had."""
@@ -201,6 +202,16 @@ class RowReader:
         )
         if not self._owes_reads:
             self._read_ahead(channel)
+
+    def _buffer_order(self, *key: *tuple[int, int, int]) -> NDArray[np.intp]:
+        """By epoch, rank and rows. Most buffers have one of a few lengths."""
+        orders, order = self._orders, self._orders.pop(key, None)
+        if order is None:
+            while orders and (len(orders) > 3 or key[2] + sum(map(len, orders.values())) > MOST_ORDERED_ROWS):
+                del orders[next(iter(orders))]
+            order = self._recipient.ticket.rules.buffer_order(*key)
+        orders[key] = order
+        return order
 
     @property
     def _slab_rows(self) -> int:

@@ -8,19 +8,13 @@ import contextlib
 import importlib
 import os
 import pickle
-import random
 import sys
-from collections.abc import Iterator
 from typing import Any
 
-import numpy as np
-
-from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.api import IN_FORMAT_6, SETTINGS, Setting
 from drumline.training.member.carried import random_states
 from drumline.training.member.determinism import libc_random
-from drumline.training.member.determinism.generators import global_generators
-from drumline.training.member.state import variables
+from drumline.training.member.state import library_generators, variables
 
 Values = dict[tuple[str, str], Any]  # By a module and a name.
 ENVIRONMENT = "os.environ"  # In place of a module.
@@ -28,7 +22,6 @@ _IMPORTER = "os.environ set by"  # Likewise. The value is the module whose impor
 _FOLDER = "os", "working folder"
 _OF_LIBC = "ctypes", "generator of the C library"
 _IS_WHOLE = "settings", "are whole"  # Says that those which format 6 lacks have been looked at.
-_GENERATORS = frozenset({random.Random, np.random.Generator, np.random.RandomState})
 
 
 def _manual_bars(tqdm: Any) -> list[Any]:
@@ -53,7 +46,7 @@ class Settings:
 
     def __init__(self) -> None:
         variables.watch_imports()
-        self._generators = list(_library_generators())
+        self._generators = list(library_generators.find())
         self._folder = os.getcwd()
         self._first = self._read()
 
@@ -100,19 +93,6 @@ class Settings:
             if module := sys.modules.get(key[0]):
                 values[key] = setting.read(module)
         for home, name in self._generators:
-            if type(generator := getattr(sys.modules.get(home), name, None)) in _GENERATORS:
+            if type(generator := getattr(sys.modules.get(home), name, None)) in library_generators.GENERATORS:
                 values[home, name] = pickle.dumps(random_states.state_of(generator))
         return values
-
-
-def _library_generators() -> Iterator[tuple[str, str]]:
-    saved_anyway = set(map(id, global_generators().values()))
-    for home, module in list(sys.modules.items()):
-        if (package := home.partition(".")[0]) == "drumline" or package in sys.stdlib_module_names:
-            continue
-        held = vars(module) if type(module) is type(sys) else {}
-        if _GENERATORS.isdisjoint(map(type, list(held.values()))) or is_users(home):
-            continue
-        for name, value in list(held.items()):
-            if type(value) in _GENERATORS and id(value) not in saved_anyway:
-                yield home, name
