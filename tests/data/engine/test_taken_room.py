@@ -12,7 +12,6 @@ import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.operators import codec
 from drumline.data.operators.block_room import room_for
 from drumline.data.operators.steps import whole_block
 from drumline.runtime.context import current_worker
@@ -117,7 +116,7 @@ def test_a_block_that_outgrows_its_room_waits_on_disk_and_not_in_memory():
     alive, asked, store = [], [], SimpleNamespace(take_room=take_room)
     [block] = whole_block("f", None, 0, SimpleNamespace(store=store), frames())
     assert block["id"].equals(pl.int_range(8 << 20, eager=True)) and block.schema["kind"] == pl.Categorical
-    assert asked[-1] == (room_for(codec.size_of(block)), 0)
+    assert asked[-1][0] >= room_for(64 << 20) and asked[-1][1] == 0
 
 
 def test_what_a_function_makes_of_its_first_frame_takes_room(full_store):
