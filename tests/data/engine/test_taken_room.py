@@ -159,5 +159,4 @@ def test_narrow_scattered_rows_keep_to_the_bound_of_a_lone_slot(make_cluster, mo
         while wait([running], 0.01).not_done:
             sample = outside.sample(pids, disks)
             most = max(most, sample.shared_bytes["n0"] + sample.private_bytes["n0"] >> 20)
-    print(most)
     assert running.result().values == [count] and most <= 64 + BOUND_MB
