@@ -35,26 +35,24 @@ TRAINS_ON_FILES = """
 """
 
 
-def settled_store_bytes(cluster):
-    """By node, once the heartbeats have told of all 120,000 rows of 16 bytes, and of nothing new."""
+def settled_store_bytes(cluster, rows):
+    """By node, once the heartbeats have told of all the rows of 16 bytes, and of nothing new."""
     readings = []
     for _ in range(2):
         time.sleep(0.5)
         readings.append({node["id"]: node["store_bytes"] for node in cluster.status()["nodes"]})
-    return readings[0] == readings[1] and sum(readings[0].values()) >= 120_000 * 16 and readings[0]
+    return readings[0] == readings[1] and sum(readings[0].values()) >= rows * 16 and readings[0]
 
 
 def lose_rows(cluster, options, meanwhile=lambda paths: None):
     """Train for an epoch, lose a machine with rows, and return the program's last line."""
-    lines = "".join(f"{id},1000\n" for id in range(20_000))
+    rows = 400_000 if "scattered" in options else 20_000  # Fewer would be scattered into one block.
+    lines = "".join(f"{id},1000\n" for id in range(rows))
     paths = [cluster.write("id,x\n" + lines, f"in/day-{day}.csv") for day in range(6)]
     program = cluster.start(TRAINS_ON_FILES, *options).wait_for_output("holding")
     meanwhile(paths)
-    stored = wait_for(lambda: settled_store_bytes(cluster))
-    if "scattered" in options:  # So few rows are then one block, which any one machine may lack.
-        cluster.kill(*stored), cluster.up()  # The checkpoint stays.
-    else:
-        cluster.wipe(max(stored, key=stored.get))
+    stored = wait_for(lambda: settled_store_bytes(cluster, 6 * rows))
+    cluster.wipe(max(stored, key=stored.get))
     assert program.wait(check=False).returncode != 0
     return program.stderr.splitlines()[-1]
 

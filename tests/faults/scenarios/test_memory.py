@@ -1,5 +1,7 @@
 """Memory collapse: rows ten times the stores, made four times as fast as they are read."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.faults.scenarios.watched_run import ROW_BYTES, ROWS, SIZE, STORES_BYTES, Run
@@ -20,9 +22,13 @@ def test_for_one_epoch_producers_slow_down_and_next_to_nothing_spills(make_clust
 
 @pytest.mark.parametrize("workers", [3, 5], ids=["a free slot on each node", "one free slot"])
 def test_for_one_scattered_epoch_one_copy_of_the_rows_spills(make_cluster, workers):
-    run = Run(make_cluster(**SIZE), 1, "--scattered", workers=workers).watch()
-    run.check_exact()
-    print(f"{run.spilled:,} spilled")
+    run = Run(make_cluster(**SIZE), 1, "--scattered", workers=workers)
+    with ThreadPoolExecutor() as pool:  # A status takes longer than a sample of the memory.
+        ahead = pool.submit(run.most_mixed_ahead)
+        run.watch().check_exact()
+    print(f"{ahead.result():,} bytes ahead, {run.spilled:,} spilled, {run.spilled_before_steps:,} before")
+    assert 0 < ahead.result() <= 2 * STORES_BYTES
+    assert run.spilled - run.spilled_before_steps <= STORES_BYTES + ROWS * ROW_BYTES / 50
     assert run.spilled <= 1.1 * ROWS * ROW_BYTES
     assert run.gates.passes("block") < 1.5 * ROWS / BLOCK_ROWS
     assert run.remade_blocks <= 0.05 * ROWS / BLOCK_ROWS

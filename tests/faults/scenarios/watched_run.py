@@ -22,6 +22,7 @@ class Run:
         words = cluster.work, f"--rows={ROWS}", f"--epochs={epochs}", f"--workers={workers}", *options
         self.program = cluster.start(moves.program("wide_rows"), *words)
         self.spill_files, self.most_ahead = {}, 0
+        self.spilled_before_steps = 0
 
     def watch(self, until=lambda: False):
         """Check the nodes' memory as the kernel counts it, until the program ends or the condition holds."""
@@ -38,10 +39,26 @@ class Run:
                     self.spill_files[path] = path.stat().st_size
             read = self.gates.passes("step") * BATCH_ROWS * self.workers
             self.most_ahead = max(self.most_ahead, (made - read) * ROW_BYTES)
+            if not read:
+                self.spilled_before_steps = self.spilled
             return self.program.returncode is not None or until()
 
         wait_for(look, "the run", 400)
         return self
+
+    def most_mixed_ahead(self):
+        """All rows are scattered before the first step, so it is their last stage that must slow down."""
+        ahead = [0]
+
+        def look():
+            if self.gates.passes("step"):
+                stages = self.cluster.status()["jobs"][-1]["stages"]
+                made = sum(stage["rows"] for stage in stages if stage["name"].endswith("> rows"))
+                ahead.append((made - self.gates.passes("step") * BATCH_ROWS * self.workers) * ROW_BYTES)
+            return self.program.returncode is not None
+
+        wait_for(look, "the run", 400)
+        return max(ahead)
 
     @property
     def spilled(self):
