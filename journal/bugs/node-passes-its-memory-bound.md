@@ -1,6 +1,6 @@
 # A node can pass its memory bound
 
-**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are five causes. Figures are in MiB, from single runs that sampled each process.
+**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are six causes. Figures are in MiB, from single runs that sampled each process.
 
 ## A lent slot holds two workers: mended
 
@@ -28,18 +28,31 @@ A node with two ranks and a relay fell from 207 to 189. Nothing enforces the bou
 
 Seed 91010 puts four ranks on a node of two slots. Those and the relay took 325 with no executor at all, and 377 with two. Having a waiting rank give back its freed memory gained nothing: the peak was 372 MB with and without. Eight ranks may share a slot, and eight interpreters do not fit in 150.
 
-Each rank without a slot now takes 75 out of the store before it starts: pinned extents whose pages go back to the kernel. The arena's file grows by that much, so executors see that they may not borrow it. A measured size was not used, since a rank is still small when it must take its room. The driver lets no more ranks share a slot than it and its part of the store can hold. That counts two for the slot itself, or no gang could share slots on small stores. So a store with under 100 for each extra rank gives less than they need, and executors on lent slots can then pass the bound. That rest is open.
+Each rank without a slot now takes 75 out of the store before it starts: pinned extents whose pages go back to the kernel. The arena's file grows by that much, so executors see that they may not borrow it. A measured size was not used, since a rank is still small when it must take its room. The driver lets no more ranks share a slot than it and its part of the store can hold. That counts two for the slot itself, or no gang could share slots on small stores. So a store with under 100 for each extra rank gives less than they need, and executors on lent slots can then pass the bound. Seed 91010 has stores of 16 MB, so its ranks had to become smaller. Page faults were counted for each function of a rank:
 
-## A function's first frame: open
+| Change | Gain for each rank |
+|---|---|
+| The warm parent looks for libraries' generators, and a rank only in the modules whose dict has another version | 5.8 |
+| A supervisor does not start the watch on imports | 2 |
+
+Four ranks and a relay fell from 307 to 276, and the checker's peak in four runs of that seed was 286 to 298, of 316. It has no tolerance now. Two executors add about 66 if they run while those ranks are at their full size. That rest is open. Admitting only three ranks there would close it, but the gang would then wait where it now trains.
+
+## A function's first frame: open for one call
 
 A node of one slot held 179 beside its store while a function made 1,000 rows of each. The function's first frame has 8 KiB, and it returned 54 MiB for that. Later frames are sized by that growth. With a first frame of 1 KiB the peak was 151.
 
 Any size in bytes only moves the growth at which the bound is passed. A first frame of one row (6e3550fe) peaked at 147 to 159 on a busy host, and [gave wrong answers](first-frame-of-one-row.md), so it was taken back. The manual promises a function 8 KiB, and nothing can know what it will make of those.
 
+Of 189 for a thousand rows of each, the function's own call reached about 160, and the shuffle of its result the rest. A result that is over 32 larger than its input now takes room out of the store, and the executor's later tasks of that stage take it before they call. Only the first call is left. Room for a guessed size before every first call would spill the stores of jobs that need none.
+
 ## A whole block: mended
 
 A function that must get a block of 200 MB whole holds 500 MB, since merging its frames takes a copy. Even without the copy, the block is larger than the bound.
 
-A block now takes twice what it has over 32 out of the store, before it grows, and is refused if the store cannot give that. It asks for its planned size at once and holds nothing while it waits, so no two blocks wait for each other. One that expressions widen past that size asks again, and what it has read is not counted while it waits. That rest is open.
+A block now takes twice what it has over 32 out of the store, before it grows, and is refused if the store cannot give that. It asks for its planned size at once and holds nothing while it waits, so no two blocks wait for each other. One that expressions widen past that size goes to a spill file, and asks once more when its size is known.
+
+## Narrow rows on a lone slot: mended
+
+A node of one slot held 176 for scattered rows of 4 bytes and 184 for 8, while its rank had lent the slot. 83 of that are the node, the warm parent's pages, the warden and the watcher. The rank made three copies of each buffer's order, at 8 bytes a row, and kept four orders. It now makes one, and keeps 4 MiB of them. With the two changes above, that gave 163 and 166. An executor on a lone slot that is lent takes the rest out of the store, at most a third of it. With a full store of 64, the node then peaked at 198, 210 and 194 of 214, for rows of 1, 4 and 8 bytes.
 
 **Tests.** `tests/data/engine/test_node_memory.py`, `test_taken_room.py` beside it, and `tests/faults/test_seed_91010.py`, which no longer has a tolerance.
