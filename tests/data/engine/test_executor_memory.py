@@ -59,7 +59,7 @@ def test_a_function_keeps_no_frame_while_the_next_is_made():
         return watched(pl.DataFrame({"x": [at]}))
 
     call = steps.CallFunction("watched", watched, None, keep_frames=True)
-    context = SimpleNamespace()
+    context = SimpleNamespace(cache={})
     assert list(transform(pl.DataFrame.item, call(context, transform(make, range(3))))) == [0, 1, 2]
 
 
