@@ -131,6 +131,20 @@ class LostSource(Request[bool], id=618):
     failures: int  # Of this read, in a row.
 
 
+class PassOver(Request[None], id=638):
+    """From a program to each node: this store is quiet, and these groups are no longer read from it."""
+
+    source: str
+    groups: list[str]
+
+
+class IsPassedOver(Request[bool], id=639):
+    """From a reader that has met silence, to its own node."""
+
+    source: str
+    group: str
+
+
 # From a `Store` client. It chooses its id and its handles, so it can release one whose answer was lost.
 
 

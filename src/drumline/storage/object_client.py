@@ -329,6 +329,9 @@ class Store(ObjectReader):
             finally:
                 pins.release(handle)
 
+    def _is_passed_over(self, source: str, group: str) -> bool:
+        return source != self.address and self._call(m.IsPassedOver(source, group))
+
     def _view(self, place: m.Place) -> memoryview:
         with self._reading(place) as (read, size):
             return read(0, size)

@@ -2,10 +2,11 @@
 
 import contextlib
 import random
+import select
 import socket
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from itertools import accumulate
 from operator import attrgetter
@@ -33,6 +34,7 @@ T = TypeVar("T")
 Keys = Mapping[str, Sequence[str]]
 REQUESTS_AHEAD = 8
 INDEX_REQUESTS_AHEAD = 32  # Their answers are too small to crowd a link, and a task waits for the last.
+LOOK_S = 0.2  # Of silence, after each of which a reader asks its own node whether to go on waiting.
 # A position among the objects that were asked for, that object's first bytes, and a way to read it.
 InPlace = tuple[int, memoryview, buckets.Read]
 Asked = Future[socket.socket]  # Done once the request has been sent.
@@ -96,6 +98,25 @@ class ObjectReader:
         """
         yield from ()
 
+    def _is_passed_over(self, source: str, group: str) -> bool:
+        return False
+
+    def _await_answer(self, asking: Asked, source: str, name: str) -> socket.socket:
+        """Until its first bytes, unless the program has meanwhile turned from that store."""
+
+        def look() -> None:
+            if self._is_passed_over(source, name.rpartition("/")[0]):
+                raise UnreadableError(f"{source} is quiet")
+
+        while not asking.done() and not wait([asking], LOOK_S).done:
+            look()
+        (poller := select.poll()).register(sock := asking.result(), select.POLLIN)
+        for _ in range(round(SILENT_SOURCE_S / LOOK_S)):
+            if poller.poll(1000 * LOOK_S):
+                return sock
+            look()
+        raise TimeoutError("timed out")
+
     def _read(
         self,
         wanted: Mapping[str, Sequence[K]],
@@ -126,7 +147,8 @@ class ObjectReader:
                     asked.append((source, request, self._ask(source, request, dialers)))
                 source, request, asking = asked[0]
                 try:
-                    values = receive(sock := asking.result(), receive_reply(sock, request))
+                    sock = self._await_answer(asking, source, name_of(wanted[source][0]))
+                    values = receive(sock, receive_reply(sock, request))
                 except OSError as error:
                     _hang_up(asking)  # So the store drops the request.
                     if not self.should_retry(source, failures := failures + 1):

@@ -122,6 +122,7 @@ class Engine:
         session.before_report.append(self._describe_running)
         session.on_nodes(self._on_nodes)
         self._on_nodes([], [])
+        session.on_quiet.append(self._on_quiet)
 
     def open(self, work: Work) -> None:
         self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
@@ -158,7 +159,9 @@ class Engine:
     def _act(self) -> None:
         self._woken = False
         effects = self.scheduler.decide(time.monotonic())
-        self._leases.want(self.scheduler.executors_wanted)
+        wanted, quiet = self.scheduler.executors_wanted, self.session.quiet
+        stuck = sum(lease.node in quiet for lease in self._starting.values()) if quiet and wanted else 0
+        self._leases.want(wanted + stuck)
         batches: dict[str, list[int]] = {}
         for effect in effects:
             if isinstance(effect, decisions.RunTask):
@@ -209,6 +212,10 @@ class Engine:
         for node in died:
             self._locations.forget_source(node.store_address)
         self.stores.on_nodes(joined, died)
+
+    def _on_quiet(self) -> None:
+        for node in self.stores.on_quiet():
+            self._locations.forget_source(self.stores.address(node))
 
     def _on_grant(self, lease: Lease) -> None:
         self._starting[lease.id] = lease
@@ -305,7 +312,7 @@ class Engine:
             if side.is_broadcast
         }
         tables = {
-            span: self._locations.of_table(span, worker.actor, worker.node.store_address)
+            span: self._locations.of_table(span, worker.actor, worker.node.id)
             for span in needs.all_spans()
             if not span.stage.is_broadcast
         }

@@ -63,21 +63,21 @@ class ShuffleLocations:
         if reader not in told:
             told.append(reader)
         at = told.index(reader) // fan_out - 1
-        while at >= 0 and not self._stores.is_in_use(told[at]):
+        while at >= 0 and not self._stores.is_prompt(told[at]):
             at = at // fan_out - 1
         if at < 0 or (parent := self._stores.address(told[at])) in shared.sources:
             return shared
         return SharedObject(shared.name, (parent, *shared.sources))
 
-    def of_table(self, span: Span, reader: ActorHandle, source: str) -> asyncio.Task[SharedObject | None]:
+    def of_table(self, span: Span, reader: ActorHandle, node: str) -> asyncio.Task[SharedObject | None]:
         """The first executor to need a version stores it on its own node. None means to ask again."""
         tables = self._tables.setdefault(stage := span.stage, {})
         table = tables.get(span.tasks)
         if table is None or _has_moved(span, table.version) or _has_failed(table.location):
             name = f"{stage.group}/table.{self._attempt}.{next(self._serials)}"
-            location = SharedObject(name, (source,))
+            location = SharedObject(name, (source := self._stores.address(node),))
             storing = self._tasks.spawn(
-                self._publish(stage, self._encode(span), reader, location), is_awaited=True
+                self._publish(stage, self._encode(span), reader, node, location), is_awaited=True
             )
             table = tables[span.tasks] = _Published(stage.version, name, source, storing)
         table.version = stage.version
@@ -92,12 +92,16 @@ class ShuffleLocations:
         self._told.pop(stage, None)
 
     async def _publish(
-        self, stage: Stage, table: bytes, executor: ActorHandle, location: SharedObject
+        self, stage: Stage, table: bytes, executor: ActorHandle, node: str, location: SharedObject
     ) -> SharedObject | None:
         if stage not in self._tables:  # If closed, nobody would delete it.
             return None
-        try:
+
+        async def store() -> None:
             await executor.store_table.remote(location.name, table)
+
+        try:
+            await self._stores.unless_quiet(node, store())
         except (ActorDiedError, ConnectionLostError):
             return None
         return location

@@ -108,6 +108,7 @@ class Scheduler:
         self._overdue: list[TaskId] = []
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
+        self._quiet: dict[str, list[TaskId]] = {}  # By node: its outputs whose second copies stand in.
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         self._effects: list[Effect] = []
 
@@ -207,7 +208,7 @@ class Scheduler:
     def executor_started(self, executor: str, node: str, now: float) -> None:
         self._executors[executor] = _Executor(node, now)
         self._staffed[node] += 1
-        self._idle[executor] = None
+        self._note_idle(executor)
 
     def executor_revoked(self, executor: str) -> None:
         if executor in self._idle:
@@ -348,6 +349,27 @@ class Scheduler:
         self.stop_executors_on(node)
         self._queue = None
 
+    def node_quiet(self, node: str) -> None:
+        """It may only be late, so nothing is given up. Second copies stand in, and its tasks get backups."""
+        self._quiet[node] = [each for each in self.held_by(node) if self._swap(*each)]
+        self._idle = {each: None for each in self._idle if self._executors[each].node != node}
+
+    def node_heard(self, node: str) -> None:
+        for stage, task in self._quiet.pop(node, ()):
+            if stage.seconds.get(task) == node:
+                self._swap(stage, task)
+        for executor, state in list(self._executors.items()):
+            if state.node == node and not state.tasks:
+                self._note_idle(executor)
+
+    def _swap(self, stage: Stage, task: int) -> bool:
+        holder = stage.holders[task]
+        others = (each for each in (stage.seconds.get(task), *stage.copies) if each not in self._quiet)
+        if holder and (other := next((each for each in others if each and each != holder), None)):
+            stage.seconds[task] = holder
+            self._move(stage, task, other)
+        return stage.holders[task] != holder
+
     def stop_awaiting(self, node: str) -> None:
         if self._awaited.pop(node, None):
             self._queue = None
@@ -372,7 +394,7 @@ class Scheduler:
         for stage, task in tasks:
             if stage.holders[task] == node and stage in self._stages:
                 stage.copies = [other for other in stage.copies if other != node]
-                self._move(stage, task, stage.copies[0] if stage.copies else stage.seconds.pop(task, None))
+                self._move(stage, task, stage.seconds.pop(task, None) or next(iter(stage.copies), None))
                 self._queue = None
 
     def found(self, node: str, stage: Stage, task: int, output: Output) -> None:
@@ -448,6 +470,8 @@ class Scheduler:
             and now - state.since > (usual_s := patience[own] * (1 if own in ending else state.batch_size))
             and now - state.since > usual_s * 2 ** (state.backups - 1)
         }
+        if self._quiet:
+            behind.update(each for each, state in self._executors.items() if state.node in self._quiet)
         self._overdue = [task for task, by in self._attempts.items() if by[-1] in behind] if behind else []
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
@@ -568,7 +592,7 @@ class Scheduler:
         return None
 
     def _nodes_at_work(self) -> set[str]:
-        return {state.node for state in self._executors.values() if not state.revoked}
+        return {state.node for state in self._executors.values() if not state.revoked} - self._quiet.keys()
 
     def _lacks_room(self, executor: str, policy: PlacementPolicy) -> bool:
         node = self._executors[executor].node
@@ -657,9 +681,13 @@ class Scheduler:
         if state.tasks:
             return
         state.since, state.needless_since, state.alone_until = now, None, -math.inf
-        self._idle[executor] = None
-        if state.revoked:
+        self._note_idle(executor)
+
+    def _note_idle(self, executor: str) -> None:
+        if (state := self._executors[executor]).revoked:
             self._stop(executor)
+        elif state.node not in self._quiet:
+            self._idle[executor] = None
 
     def _drop_attempt(self, executor: str) -> None:
         state = self._executors[executor]

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -23,6 +23,7 @@ from drumline.protocol.store_messages import (
     LostSource,
     MissingObjectError,
     ObjectInfo,
+    PassOver,
     SpareRoom,
     UnreadableError,
 )
@@ -35,6 +36,7 @@ from drumline.runtime.session.session import Session
 
 GROUP_PREFIX = "data-"
 PROMPT_ANSWER_S = 0.5  # After this, a node is asked whether it is still there.
+QUIET_LOOK_S = 0.1
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.05, 2.0
 
 
@@ -52,6 +54,8 @@ class Stores:
         self._health = session.health
         self._addresses = {node.id: node.store_address for node in session.nodes.values()}
         self._audits: dict[str, asyncio.Task[bool]] = {}
+        self._quiet: frozenset[str] = frozenset()
+        self._passed_over_until: dict[str, float] = {}  # By address. Reads of it fail because they were told to.
         self._absences = Absences(session, scheduler, self._list_objects, self._offer, changed)
         session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
@@ -64,6 +68,9 @@ class Stores:
 
     def is_in_use(self, node: str) -> bool:
         return node in self._session.nodes and not self._health.is_unreadable(node)
+
+    def is_prompt(self, node: str) -> bool:
+        return self.is_in_use(node) and node not in self._quiet
 
     async def ask(self, node: str, request: Request[R]) -> R:
         """Raises `ConnectionLostError` if the node is gone or silent."""
@@ -78,10 +85,18 @@ class Stores:
         finally:
             answer.cancel()
 
+    async def unless_quiet(self, node: str, work: Coroutine[Any, Any, R]) -> R:
+        """For what another node can do as well. Raises `ConnectionLostError` once this one is quiet."""
+        answer = self._session.spawn_unchecked(work)
+        while not (await asyncio.wait([answer], timeout=QUIET_LOOK_S))[0]:
+            if node in self._quiet:
+                raise ConnectionLostError(f"node {node} is quiet")
+        return answer.result()
+
     async def spare_bytes(self) -> int:
         """Of all stores and disks that answer, for rows that the job can do without."""
         nodes, arenas, disks = self._session.drains.staying(), 0, dict[str, int]()
-        asked = (self.ask(node.id, SpareRoom()) for node in nodes)
+        asked = (self.unless_quiet(node.id, self.ask(node.id, SpareRoom())) for node in nodes)
         for node, room in zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True):
             if isinstance(room, tuple):
                 arenas += room[0]
@@ -133,6 +148,20 @@ class Stores:
             self._session.spawn_unchecked(self._absences.on_return(node.id))
         self._changed()
 
+    def on_quiet(self) -> list[str]:
+        """Returns the nodes that have just fallen quiet."""
+        before, self._quiet = self._quiet, self._session.quiet
+        for node in before - self._quiet:
+            self._scheduler.node_heard(node)
+        for node in (fallen := sorted(self._quiet - before)):
+            stages = [stage for stage in self._stages.values() if node in stage.visited or stage.bytes_on[node]]
+            self._absences.on_quiet(node)
+            if groups := [stage.group for stage in stages if not stage.bytes_on[node]]:
+                self._passed_over_until[self.address(node)] = time.monotonic() + SILENT_SOURCE_S
+                self.tell(self._session.nodes.keys() - self._quiet, PassOver(self.address(node), groups))
+        self._changed()
+        return fallen
+
     async def adopt(self, group: str) -> None:
         """Take over the outputs that an earlier attempt of this job left on the nodes."""
         draining = self._session.drains.nodes  # These come last, since the first copy that is found counts.
@@ -151,6 +180,8 @@ class Stores:
         """Find out what a failed read means. Returns once the scheduler knows."""
         if (node := self._node_at(source)) is None:
             return
+        if time.monotonic() < self._passed_over_until.get(source, 0):
+            return await asyncio.sleep(FIRST_RETRY_S)
         if node.id not in self._audits:
             self._audits[node.id] = audit = self._session.spawn(self._audit(node), is_awaited=True)
             audit.add_done_callback(lambda _: self._audits.pop(node.id))

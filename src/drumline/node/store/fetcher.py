@@ -5,7 +5,7 @@ import contextlib
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
 from itertools import accumulate, starmap
 from weakref import WeakValueDictionary
@@ -79,11 +79,27 @@ class Fetcher:
         self._dials = asyncio.Semaphore(HANDSHAKES_AT_ONCE)
         self._requests = asyncio.Semaphore(REQUESTS_AT_ONCE)
         self._slow_until: dict[str, float] = {}
+        self._left_until: dict[tuple[str, str], float] = {}  # By source and group, as programs have said.
+        self._ends: dict[Callable[[], None], tuple[str, str]] = {}  # What would cut each read short.
         self._pacer = Pacer(self._fill_from_either)
 
     def close(self) -> None:
         self._pacer.close()
         self._idle.close()
+
+    def leave(self, source: str, groups: Sequence[str]) -> None:
+        """Reads of these groups fail now, or after a short silence, and their readers ask where else to go."""
+        now, left = time.monotonic(), {(source, group) for group in groups}
+        self._left_until = {each: until for each, until in self._left_until.items() if until > now}
+        self._left_until |= dict.fromkeys(left, now + SILENT_SOURCE_S)
+        self._pass_over(source)
+        for end in [end for end, read in self._ends.items() if read in left]:
+            del self._ends[end]
+            with contextlib.suppress(OSError):
+                end()
+
+    def has_left(self, source: str, group: str) -> bool:
+        return time.monotonic() < self._left_until.get((source, group), 0)
 
     async def gather(self, ranges: Sequence[Range], target: memoryview, spread: Spread | None = None) -> None:
         """Fill `target` with the ranges, back to back. Nothing writes to it once this has ended."""
@@ -108,14 +124,16 @@ class Fetcher:
 
         Given the `size` of a paced answer, it first waits for about as long as all of that should take.
         """
-        sock, silence_s = None, SILENT_SOURCE_S if is_patient else PATIENCE_S
+        sock, read = None, (source, request.ranges[0].name.rpartition("/")[0])
+        silence_s = SILENT_SOURCE_S if is_patient and not self.has_left(*read) else PATIENCE_S
         try:
-            sock = self._idle.take(source) or await self._dial(source, silence_s)
-            await send_async(sock, [frames.request_frame(request, 1)], silence_s)
-            if size and request.bytes_per_s:
-                await await_bytes(sock, size, size / request.bytes_per_s + REQUEST_S)
-            answer = Answer(sock, silence_s)
-            yield answer, await answer.reply(request)
+            sock = self._idle.take(source) or await self._dial(read, silence_s)
+            with self._ended_by(partial(sock.shutdown, socket.SHUT_RDWR), read):
+                await send_async(sock, [frames.request_frame(request, 1)], silence_s)
+                if size and request.bytes_per_s:
+                    await await_bytes(sock, size, size / request.bytes_per_s + REQUEST_S)
+                answer = Answer(sock, silence_s)
+                yield answer, await answer.reply(request)
             self._idle.give(source, sock)
             sock = None
         except OSError as error:
@@ -129,9 +147,19 @@ class Fetcher:
             if sock:
                 sock.close()
 
-    async def _dial(self, source: str, timeout_s: float) -> socket.socket:
-        async with self._dials:
-            return await dial_async(source, self._key, timeout_s)
+    async def _dial(self, read: tuple[str, str], timeout_s: float) -> socket.socket:
+        async with asyncio.timeout(None) as limit:
+            with self._ended_by(partial(limit.reschedule, 0), read):
+                async with self._dials:
+                    return await dial_async(read[0], self._key, timeout_s)
+
+    @contextlib.contextmanager
+    def _ended_by(self, end: Callable[[], None], read: tuple[str, str]) -> Iterator[None]:
+        self._ends[end] = read
+        try:
+            yield
+        finally:
+            self._ends.pop(end, None)
 
     async def _fill_from_either(self, source: str, wants: list[Want], bytes_per_s: int = 0) -> None:
         """Long before the controller would call a silent source dead, so that a gang need not stop."""
