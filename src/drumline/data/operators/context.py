@@ -25,6 +25,7 @@ class Context:
         self.position = 0  # Of the partition in hand, within its branch.
         self.tally = Tally()
         self.parts: list[Part] = []
+        self.stashed: dict[str, Any] = {}  # By group: its locations, with the task's stash.
         self.cache = cache  # Lasts from one task of a stage to the next.
 
     def shared(self, group: str, load: Callable[[memoryview], T]) -> T:

@@ -21,6 +21,7 @@ from drumline.data.operators.block_room import BlockRoom
 from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.keys import hash_keys, scramble, spread
 from drumline.data.operators.parcels import Locations, MapOutput, Parcels
+from drumline.data.operators.stashing import locations_of
 from drumline.data.operators.work import Part
 from drumline.data.planner import sizes
 from drumline.errors import OutOfSpaceError
@@ -252,7 +253,7 @@ class Shuffled:
         return self.share(context, wanted).frames()
 
     def _locations(self, context: Context) -> Locations:
-        return context.shared(self.group, partial(Locations.load, self.group))
+        return locations_of(context, self.group)
 
 
 class Unmeasured(Shuffled):

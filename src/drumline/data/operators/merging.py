@@ -101,10 +101,9 @@ class Merged(Shuffled):
             return map(int, key.rsplit(".", 2)[1:])
 
         assert wanted.stop == wanted.start + 1
-        outputs = self._locations(context).cut(*wanted.own_maps).outputs
-        own = _MergedLocations(
-            self.group, [each for each in outputs if wanted.start in range(*bounds(each.key))]
-        )
+        maps = self._locations(context).cut(*wanted.own_maps)
+        outputs = [each for each in maps.outputs if wanted.start in range(*bounds(each.key))]
+        own = _MergedLocations(self.group, outputs, stashed=maps.stashed)
         return ReducerInput(
             context, self.schema, own, wanted.start, wanted.stop, wanted.size, wanted.shares > 1
         )

@@ -1,16 +1,16 @@
 """Finds and reads a reducer's parcels in map order, whichever nodes hold them and however they came."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from operator import itemgetter
 from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
 
-from drumline.data.operators.work import Table
+from drumline.data.operators.work import StashObject, Table
 from drumline.data.planner import sizes
 from drumline.errors import DataLostError
 from drumline.protocol.store_messages import Range, by_source
@@ -36,12 +36,28 @@ class Locations:
     outputs: Sequence[MapOutput]
     first: int = 0  # The position of the first among all of the stage's.
     bad_records: int = 0
+    # By key, for outputs that are read from a stash: its object, and their index entries there.
+    stashed: Mapping[str, tuple[StashObject, bytes]] = field(default_factory=dict)
 
     @classmethod
     def load(cls, group: str, data: memoryview) -> Self:
         table = msgspec.msgpack.decode(data, type=Table)
         outputs = [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects]
         return cls(group, outputs, table.first, table.bad_records)
+
+    def with_stash(self, store: Store, objects: Sequence[StashObject]) -> Self:
+        indexes = store.read_ranges([Range(e.source, e.name, e.index_at, e.index_bytes) for e in objects])
+        stashed = {
+            key: (each, entries)
+            for each, index in zip(objects, indexes, strict=True)
+            for key, entries in msgspec.msgpack.decode(index).items()
+        }
+        return replace(self, stashed=stashed)
+
+    def unstashed(self) -> Self:
+        """Without the lost outputs too."""
+        outputs = [each for each in self.outputs if each.source and each.key not in self.stashed]
+        return replace(self, outputs=outputs, stashed={})
 
     def cut(self, start: int, stop: int) -> Self:
         assert start == stop or self.first <= start < stop <= self.first + len(self.outputs)
@@ -55,10 +71,13 @@ class Locations:
 
     def read(self, store: Store, start: int, stop: int, size: int | None) -> Parcels:
         """These buckets, with one request to each node. They hold `size` bytes, if that is known."""
-        found = store.read_buckets(self.group, self._keys_by_source(), start, stop)
+        read = store.read_buckets(self.group, self._keys_by_source(), start, stop)
+        found, stashed = {key: each.parcels for key, each in read.items()}, self._find_stashed(start, stop)
+        data = self.fetch(store, stashed)
+        found |= {key: unpack(entries, next(data)) if entries else [] for key, entries in stashed.items()}
         # Runs without a parcel stay. An empty frame can change the size that Polars gives for the frames that
         # it is joined with, which decides where blocks are cut, and checkpoints hold blocks to their cuts.
-        runs = _by_schema((schema, found[key].parcels) for key, _, schema in self.outputs)
+        runs = _by_schema((schema, found[key]) for key, _, schema in self.outputs)
         self._check(sum(sum(map(len, parcels)) for _, parcels in runs), size)
         return runs
 
@@ -69,22 +88,36 @@ class Locations:
         entries = [index[output.key] for output in outputs]
         parcel_bytes = list(map(buckets.total_size, entries))
         self._check(sum(parcel_bytes), size)
-        ranges = [
-            Range(source, f"{self.group}/{key}", *buckets.data_range(each))
-            for (key, source, _), each in zip(outputs, entries, strict=True)
-        ]
-        data = _read_ahead(store, ranges)
+        data = self.fetch(store, {output.key: index[output.key] for output in outputs})
         for run in sizes.runs(parcel_bytes, sizes.BLOCK_BYTES):
             yield _by_schema((outputs[at].schema, self._unpack(entries[at], next(data))) for at in run)
 
     def find(self, store: Store, start: int, stop: int) -> dict[str, bytes]:
-        return store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        found = store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        return found | self._find_stashed(start, stop)
+
+    def fetch(self, store: Store, index: Mapping[str, bytes]) -> Iterator[memoryview]:
+        """The stored bytes of each output that has entries in `index`, in its order."""
+        places = {key: (source, f"{self.group}/{key}") for key, source, _ in self.outputs if key in index}
+        places |= {key: (each.source, each.name) for key, (each, _) in self.stashed.items()}
+        ranges = [
+            Range(*places[key], *buckets.data_range(entries)) for key, entries in index.items() if entries
+        ]
+        yield from _read_ahead(store, ranges)
+
+    def _find_stashed(self, start: int, stop: int) -> dict[str, bytes]:
+        def within(entries: bytes) -> bytes:
+            first, last = np.frombuffer(entries, ENTRY)["bucket"].searchsorted((start, stop))
+            return entries[first * ENTRY.itemsize : last * ENTRY.itemsize]
+
+        keys = (key for key, _, _ in self.outputs if key in self.stashed) if self.stashed else ()
+        return {key: within(self.stashed[key][1]) for key in keys}
 
     def _unpack(self, entries: bytes, data: memoryview) -> list[memoryview]:
         return unpack(entries, data)
 
     def _keys_by_source(self) -> dict[str, list[str]]:
-        return by_source((source, key) for key, source, _ in self.outputs)
+        return by_source((source, key) for key, source, _ in self.outputs if key not in self.stashed)
 
     def _check(self, found_bytes: int, size: int | None) -> None:
         if size not in (None, found_bytes):

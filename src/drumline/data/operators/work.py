@@ -74,6 +74,16 @@ class Table(Struct, frozen=True, array_like=True):
     bad_records: int  # That those maps met.
 
 
+class StashObject(Struct, frozen=True, array_like=True, gc=False):
+    """Parcels that were fetched for one task, out of a group of map outputs."""
+
+    group: str
+    source: str
+    name: str
+    index_at: int
+    index_bytes: int
+
+
 class Partition(Struct, frozen=True, array_like=True, gc=False):
     """The unit that a branch's reader and steps handle alone. A task covers a run of them."""
 
@@ -88,3 +98,4 @@ class Task(Struct, frozen=True, array_like=True):
     partitions: list[Partition]
     holders: dict[tuple[str, int], str]  # The store of each task whose blocks it reads.
     shared: dict[str, SharedObject]  # By group: location tables and broadcast sides.
+    stash: list[StashObject] = []

@@ -30,6 +30,7 @@ class Input(NamedTuple):
     tasks: Sequence[TaskId] = ()
     site: Site | None = None
     spans: Sequence[Span] = ()  # For some of its branch's `whole` stages: all that it reads of them.
+    buckets: range | None = None  # All that it reads of those, if they are measured shuffles.
 
 
 @dataclass(frozen=True)

@@ -15,10 +15,10 @@ from drumline.data.operators import blocks, exchange, joins, skewed_joins
 from drumline.data.operators.exchange import BucketRange, Shuffled
 from drumline.data.operators.joins import LEFT, RIGHT, SIDES
 from drumline.data.planner import sizes
-from drumline.data.planner.flow import Branch, Flow, Input
+from drumline.data.planner.flow import Branch, Flow
 from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import together
-from drumline.data.planner.shuffles import Shuffle, total_sizes
+from drumline.data.planner.shuffles import Shuffle, reading, total_sizes
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import PlanError
 
@@ -67,12 +67,7 @@ class _Reducers:
         plain = [run for run in runs if run not in skewed] or [range(0)]
         larger = max(self.shuffles, key=lambda shuffle: shuffle.size)
         inputs = [
-            Input(
-                pair,
-                _bytes_of(*pair),
-                site=larger.site_of(pair[LEFT]),
-                spans=list(map(Shuffle.span_of, self.shuffles, pair)),
-            )
+            reading(pair, _bytes_of(*pair), self.shuffles, pair, larger.site_of(pair[LEFT]))
             for run in plain
             for pair in self._shared_out(run)
         ]
@@ -135,7 +130,8 @@ class _Reducers:
 
     async def _count_keys(self, side: int, runs: list[range]) -> Shuffle:
         shuffle, keys = self.shuffles[side], self.spec.keys[side]
-        inputs = [Input(part, _bytes_of(part)) for run in runs for part in _blocks_of(shuffle.range_of(run))]
+        parts = (part for run in runs for part in _blocks_of(shuffle.range_of(run)))
+        inputs = [reading(part, _bytes_of(part), [shuffle], [part]) for part in parts]
         branch = Branch(self.sides[side].read, inputs, whole=(shuffle.stage,))
         flow = Flow((branch,), (), sum(each.size for each in inputs))
         flow = flow.then("count hot keys", skewed_joins.CountKeys(keys, self.spec.nulls_equal))
@@ -151,7 +147,9 @@ class _Reducers:
         if not self.spec.makes_pairs:
             return [0] * len(runs)
         reader = skewed_joins.CountPairs((self._counted(LEFT, counts), self._counted(RIGHT, counts)))
-        inputs = [Input(ranges := _ranges(counts, run), _bytes_of(*ranges)) for run in runs]
+        inputs = [
+            reading(pair, _bytes_of(*pair), counts, pair) for pair in (_ranges(counts, run) for run in runs)
+        ]
         flow, query = Flow((Branch(reader, inputs, whole=_stages(counts)),), (), 0), self.planner.query
         key = f"{self.planner.key}.pairs"
         stage = await query.add_stage(key, flow, blocks.count_rows, "count pairs", pack=False)
@@ -174,7 +172,12 @@ class _Reducers:
             shares = min(len(_blocks_of(ranges[side])), sizes.ceil_div(2 * (size + larger), smaller))
             stripes = sizes.ceil_div(size, shares * task_bytes)
             inputs += [
-                Input((pair, stripe, stripes), _bytes_of(*pair) + size // (shares * stripes))
+                reading(
+                    (pair, stripe, stripes),
+                    _bytes_of(*pair) + size // (shares * stripes),
+                    self.shuffles,
+                    pair,
+                )
                 for pair in _with_shares(ranges, side, shares)
                 for stripe in range(stripes)
             ]
@@ -192,8 +195,9 @@ class _Reducers:
                 self.sides[1 - side].schema,
             )
             inputs = [
-                Input((part, others.range_of(run)), _bytes_of(part))
+                reading((part, keys), _bytes_of(part), [shuffle, others], [part, keys])
                 for run in runs
+                for keys in [others.range_of(run)]
                 for part in _blocks_of(shuffle.range_of(run))
             ]
             yield Branch(reader, inputs, whole=_stages([shuffle, others]))

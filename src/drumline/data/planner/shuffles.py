@@ -73,7 +73,7 @@ class Shuffle:
             return StoredBlocks(self.stage, None, keep_frames=False).as_one()
         reader: Reader = reader_of(Shuffled(self.stage.group, self.schema, keys))
         inputs = [
-            Input(wanted, wanted.size, site=self.site_of(wanted), spans=[self.span_of(wanted)])
+            reading(wanted, wanted.size, [self], [wanted], self.site_of(wanted))
             for wanted in map(self.range_of, runs)
         ]
         return Flow((Branch(reader, inputs, whole=(self.stage,)),), (), self.size)
@@ -254,7 +254,7 @@ class ShufflePlanner:
         task_bytes = self._choose(f"{role}.split bytes", task_bytes)
         tasks = [sizes.ceil_div(size, task_bytes) for size in first.bucket_sizes]
         inputs = [
-            Input(part, part.size // shares, site=first.sites[bucket], spans=[first.span_of(part)])
+            reading(part, part.size // shares, [first], [part], first.sites[bucket])
             for bucket, shares in enumerate(tasks)
             for part in first.range_of(range(bucket, bucket + 1)).shared_out(shares)
         ]
@@ -281,6 +281,18 @@ class ShufflePlanner:
         bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
         stage.object_bounds = objects
         return Shuffle(stage, schema_of(stage), bucket_sizes, bounds, span)
+
+
+def reading(
+    value: Any,
+    size: int,
+    shuffles: Sequence[Shuffle],
+    ranges: Sequence[BucketRange],
+    site: Site | None = None,
+) -> Input:
+    """A partition that reads a range of each shuffle. All of them are of the same buckets."""
+    spans = list(map(Shuffle.span_of, shuffles, ranges))
+    return Input(value, size, (), site, spans, range(ranges[0].start, ranges[0].stop))
 
 
 def maps_in_a_run(maps: int, slots: int, merged: int = 1) -> int:

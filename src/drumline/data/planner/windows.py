@@ -43,6 +43,7 @@ from drumline.data.planner import sizes, sorts
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import keeps_all_rows
 from drumline.data.planner.node import NodePlanner
+from drumline.data.planner.shuffles import reading
 from drumline.data.scheduler.stage import Stage
 from drumline.errors import OutOfSpaceError, PlanError
 
@@ -168,7 +169,9 @@ class WindowPlanner:
         assert shuffle.schema is not None
         ranges = (shuffle.range_of(range(at, at + 1)) for at in range(len(own.inputs)))
         inputs = [
-            Input((each.value, wanted), each.size + wanted.size, each.tasks)
+            reading((each.value, wanted), each.size + wanted.size, [shuffle], [wanted])._replace(
+                tasks=each.tasks
+            )
             for each, wanted in zip(own.inputs, ranges, strict=True)
         ]
         reader = partial(

@@ -51,7 +51,9 @@ class Absences:
         """Where machines are being taken away, a late one is most likely the next."""
         self._scheduler.node_quiet(node)
         if not self._health.expects_return(node, time.monotonic()):
-            self.shun(Trouble(node, "it is quiet, and other machines have just been lost", True, is_silent=True))
+            self.shun(
+                Trouble(node, "it is quiet, and other machines have just been lost", True, is_silent=True)
+            )
 
     async def on_return(self, node: str, trouble: Trouble | None = None) -> None:
         """However long it takes to list its outputs, they are not made again meanwhile."""

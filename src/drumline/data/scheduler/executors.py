@@ -39,7 +39,7 @@ from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
 
 TICK_S, SLOTS_PER_TICK = 0.1, 500
-RETRY_S = 0.05
+RETRY_S, STASH_RETRY_S = 0.05, 0.5
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
 
@@ -170,6 +170,14 @@ class Engine:
             match effect:
                 case decisions.RunTask(executor, stage) if executor in batches:
                     self._run(executor, self._work[stage.group], batches.pop(executor))
+                case decisions.FillStash(executor, stage, task):
+                    worker = self._workers[executor]
+                    located = self._locate_spans(
+                        worker, self._work[stage.group], task, stage.needs[task].spans
+                    )
+                    self.session.spawn(self._fill_stash(executor, worker, stage, *located))
+                case decisions.DiscardStash(node, objects):
+                    self.session.collector.delete(node, [each.name for each in objects])
                 case decisions.Stop(executor):
                     self._leases.release(self._workers.pop(executor).lease)
                 case decisions.Discard(node, stage, task, output):
@@ -207,6 +215,9 @@ class Engine:
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self.scheduler.slots = useful_slots(self.session.nodes.values())
         self.scheduler.nodes = [node.id for node in self.session.nodes.values() if node.slots]
+        self.scheduler.stashes.capacities = {
+            id: node.store_capacity for id, node in self.session.nodes.items()
+        }
         self._plain_bytes = room_for_plain_rows(self.session.nodes.values())
         self._ample_bytes = ample_room(self.session.nodes.values())
         for node in died:
@@ -302,21 +313,49 @@ class Engine:
     def _locate_inputs(self, worker: _Worker, work: Work, index: int) -> tuple[Task, _Tables]:
         """At once, before another event can change their places."""
         needs = work.stage.needs[index]
-        holders = {
-            (source.group, task): self.stores.address(source.holders[task] or "")
-            for source, task in needs.tasks
-        }
-        shared = {
-            side.group: self._locations.of_broadcast(side, worker.node.id)
-            for side in needs.whole
-            if side.is_broadcast
-        }
-        tables = {
-            span: self._locations.of_table(span, worker.actor, worker.node.id)
-            for span in needs.all_spans()
-            if not span.stage.is_broadcast
-        }
-        return Task(work.stage.group, index, work.partitions[index], holders, shared), tables
+        spans = [span for span in needs.all_spans() if not span.stage.is_broadcast]
+        task, tables = self._locate_spans(worker, work, index, spans)
+        for source, at in needs.tasks:
+            task.holders[source.group, at] = self.stores.address(source.holders[at] or "")
+        for side in (side for side in needs.whole if side.is_broadcast):
+            task.shared[side.group] = self._locations.of_broadcast(side, worker.node.id)
+        return task, tables
+
+    def _locate_spans(
+        self, worker: _Worker, work: Work, at: int, spans: Sequence[Span]
+    ) -> tuple[Task, _Tables]:
+        tables = {span: self._locations.of_table(span, worker.actor, worker.node.id) for span in spans}
+        stash = work.stage.stashes.get(at)
+        return Task(work.stage.group, at, work.partitions[at], {}, {}, stash.objects if stash else []), tables
+
+    async def _add_tables(self, node: str, task: Task, tables: _Tables) -> None:
+        for span, table in tables.items():
+            if (location := await asyncio.shield(table)) is None:
+                raise ConnectionLostError("a location table was lost before it was stored")
+            task.shared[span.stage.group] = self._locations.for_reader(span, location, node)
+
+    async def _read_failed(self, error: UnreadableError, node: str, stage: Stage, tasks: list[Task]) -> None:
+        self._locations.forget_source(error.source)
+        doubted = (task for task in tasks if task.stash and task.stash[0].source == error.source)
+        self.scheduler.drop_stashes([(stage, task.index) for task in doubted])
+        await self.stores.read_failed(error, node)
+
+    async def _fill_stash(
+        self, executor: str, worker: _Worker, stage: Stage, task: Task, tables: _Tables
+    ) -> None:
+        objects, buckets = None, stage.needs[task.index].buckets
+        assert buckets
+        try:
+            await self._add_tables(worker.node.id, task, tables)
+            objects = await worker.actor.stash.remote(pickle.dumps((task, buckets.start, buckets.stop), 5))
+        except UnreadableError as error:
+            await self._read_failed(error, worker.node.id, stage, [task])
+        except Exception:  # If the cause lasts, the task itself will meet it.
+            await asyncio.sleep(STASH_RETRY_S)
+        self.scheduler.stashed(executor, objects, time.monotonic())
+        if stage.group not in self._work:
+            self.session.collector.delete(worker.node.id, [], [stage.group])
+        self.wake()
 
     async def _attempt(
         self, executor: str, worker: _Worker, work: Work, located: list[tuple[Task, _Tables]]
@@ -325,16 +364,12 @@ class Engine:
         work.calls[call := running.Call([task.index for task in tasks], executor, time.monotonic())] = None
         try:
             for task, tables in located:
-                for span, table in tables.items():
-                    if (location := await asyncio.shield(table)) is None:
-                        raise ConnectionLostError("a location table was lost before it was stored")
-                    task.shared[span.stage.group] = self._locations.for_reader(span, location, node)
+                await self._add_tables(node, task, tables)
             outputs = await (self._call_last if work.has_function else self._call)(worker, work, tasks)
         except ActorDiedError:
             pass  # `_start_executor` learns why it died, and tells the scheduler.
         except UnreadableError as error:
-            self._locations.forget_source(error.source)
-            await self.stores.read_failed(error, node)
+            await self._read_failed(error, node, work.stage, tasks)
             self.scheduler.failed(executor, None, time.monotonic())
         except ConnectionLostError:  # A node is failing. Wait a little for the controller to report it.
             await asyncio.sleep(RETRY_S)

@@ -6,10 +6,14 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from drumline.data.scheduler.stage import Site, Span, Stage, TaskId
+from drumline.data.scheduler.stage import Rest, Site, Span, Stage, TaskId
+from drumline.data.scheduler.stashes import LOSSES_TO_STASH
 
 # Neighbouring tasks often suit one node, so a node may have to look this many windows ahead to find its own.
 FARTHEST_WINDOWS = 32
+
+Several = Span | Rest
+Blocker = TaskId | Several
 
 
 @dataclass(order=True, slots=True)
@@ -48,10 +52,11 @@ class ReadyQueue:
         self.retries: list[TaskId] = []  # Ready tasks with setbacks. Not every node suits them.
         self._running, self._awaited, self._window = running, awaited, window
         self._cursors = deque((owner, stage, iter(tasks)) for owner, (stage, tasks) in demands.items())
-        self._seen: set[TaskId | Span] = set()
-        self._blocked: dict[TaskId | Span, list[_Entry]] = defaultdict(list)
-        self._gaps: Counter[Span] = Counter()  # How many outputs each blocker lacks.
-        self._lacked_by: dict[TaskId, list[Span]] = defaultdict(list)
+        self._seen: set[Blocker] = set()
+        self._blocked: dict[Blocker, list[_Entry]] = defaultdict(list)
+        self._gaps: Counter[Several] = Counter()  # How many outputs each blocker lacks.
+        self._holed: list[Span] = []  # Those of them whose readers may stash the rest.
+        self._lacked_by: dict[TaskId, list[Several]] = defaultdict(list)
         self._readers: dict[TaskId, list[TaskId]] = defaultdict(list)  # Of stored blocks.
         self._ranks = itertools.count()
         self._ready_count = 0
@@ -74,6 +79,12 @@ class ReadyQueue:
     @property
     def is_full(self) -> bool:
         return self._ready_count >= self._window
+
+    def held_up_by_losses(self) -> Iterator[TaskId]:
+        """The tasks that wait for at most half of a span, the others of which could be lost meanwhile."""
+        for span in self._holed:
+            if 2 * self._gaps[span] <= len(span.tasks):
+                yield from (entry.task for entry in self._blocked.get(span, ()))
 
     def fill(self) -> None:
         while self._cursors and self._ready_count < self._window:
@@ -209,12 +220,13 @@ class ReadyQueue:
 
     def _missing_inputs(self, task: TaskId) -> Iterator[TaskId]:
         for blocker in blockers_of(task):
-            if not isinstance(blocker, Span):
+            if not isinstance(blocker, Several):
                 yield blocker
             elif blocker not in self._seen:
                 self._seen.add(blocker)
                 missing = deque(blocker.missing())
-                if blocker.stage.is_lazy:  # Otherwise every node would read the same maps at the same time.
+                # Otherwise every node would read the same maps at the same time.
+                if blocker.stage.is_lazy and isinstance(blocker, Span):
                     missing.rotate(blocker.tasks.start // len(blocker.tasks))
                 yield from ((blocker.stage, index) for index in missing)
 
@@ -225,7 +237,9 @@ class ReadyQueue:
         for span in task[0].needs[task[1]].lazy_spans():
             self._lazy_reads[span.stage][span.tasks] += 1
         for blocker in blockers:
-            if isinstance(blocker, Span) and blocker not in self._blocked:
+            if isinstance(blocker, Several) and blocker not in self._blocked:
+                if isinstance(blocker, Span) and blocker.stage.losses >= LOSSES_TO_STASH:
+                    self._holed += [blocker] * bool(blocker.stage.object_bounds)
                 for index in blocker.missing():
                     self._gaps[blocker] += 1
                     self._lacked_by[blocker.stage, index].append(blocker)
@@ -240,11 +254,13 @@ class ReadyQueue:
         if index in stage.setbacks:
             return self.retries.append(entry.task)
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
+        if stash := stage.stashes.get(index):
+            near = stash.node
         if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
             entry.site = stage.needs[index].site
         self._ready_count += 1
         heapq.heappush(self._ready, entry)
-        self._place(entry, entry.site.node if entry.site else near)
+        self._place(entry, entry.site.node if entry.site and not stash else near)
 
     def _place(self, entry: _Entry, near: str | None) -> None:
         entry.near = near
@@ -255,11 +271,11 @@ class ReadyQueue:
 def stages_read_by(tasks: list[TaskId]) -> set[Stage]:
     """By these tasks, or by any that must run before them."""
     read: set[Stage] = set()
-    seen: set[TaskId | Span] = set(tasks)
+    seen: set[Blocker] = set(tasks)
     pending = list(seen)
     while pending:
-        found: list[TaskId | Span]
-        if isinstance(each := pending.pop(), Span):
+        found: list[Blocker]
+        if isinstance(each := pending.pop(), Several):
             found = [(each.stage, task) for task in each.missing()]
         else:
             needs, found = each[0].needs[each[1]], blockers_of(each)
@@ -269,9 +285,9 @@ def stages_read_by(tasks: list[TaskId]) -> set[Stage]:
     return read
 
 
-def blockers_of(task: TaskId) -> list[TaskId | Span]:
+def blockers_of(task: TaskId) -> list[Blocker]:
     needs = task[0].needs[task[1]]
-    spans = needs.all_spans() if any(stage.missing for stage in needs.whole) else ()
+    spans = task[0].unfetched(task[1]) if any(stage.missing for stage in needs.whole) else ()
     return [
         *(needed for needed in needs.tasks if needed[1] in needed[0].missing),
         *(span for span in spans if next(span.missing(), None) is not None),

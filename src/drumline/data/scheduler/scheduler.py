@@ -7,10 +7,11 @@ from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, S
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from drumline.data.operators.work import Output
+from drumline.data.operators.work import Output, StashObject
 from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, stages_read_by
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
+from drumline.data.scheduler.stashes import Stashes
 from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
 from drumline.runtime.nodes.health import NodeHealth, Setback, Trouble
@@ -42,6 +43,19 @@ class RunTask(NamedTuple):
     task: int
 
 
+class FillStash(NamedTuple):
+    """Fetch what is stored now of the task's spans."""
+
+    executor: str
+    stage: Stage
+    task: int
+
+
+class DiscardStash(NamedTuple):
+    node: str
+    objects: list[StashObject]
+
+
 class Stop(NamedTuple):
     executor: str
 
@@ -65,7 +79,7 @@ class Failed(NamedTuple):
     error: BaseException
 
 
-Effect = RunTask | Stop | Discard | Changed | Failed | Trouble
+Effect = RunTask | FillStash | Stop | Discard | DiscardStash | Changed | Failed | Trouble
 
 
 @dataclass(slots=True)
@@ -78,6 +92,7 @@ class _Executor:
     needless_since: float | None = None
     revoked: bool = False
     alone_until: float = -math.inf  # Its tasks get no backup.
+    queue: ReadyQueue | None = None  # While it fills a stash: the one that there was when it began.
 
 
 class Scheduler:
@@ -92,6 +107,8 @@ class Scheduler:
         self.nodes: Collection[str] = ()  # Those with slots.
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
         self.cramped: set[str] = set()  # Nearly full nodes, which leave a recovery to the others.
+        self.stashes = Stashes()
+        self._may_stash = self._is_queue_behind = False
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
         self._queue: ReadyQueue | None = None
         self._executors: dict[str, _Executor] = {}
@@ -121,6 +138,8 @@ class Scheduler:
         """Its demands must be withdrawn, and the caller deletes its objects."""
         self._stages.discard(stage)
         self._policies.pop(stage, None)
+        for task in list(stage.stashes):
+            self.stashes.drop(stage, task)
 
     def demand(self, owner: Hashable, stage: Stage, tasks: Sequence[int]) -> None:
         """Keep these outputs stored, making the first ones first, until the owner's next demand."""
@@ -162,6 +181,7 @@ class Scheduler:
     def drop_outputs(self, stage: Stage) -> None:
         """Like `release` for all its tasks, but the caller deletes the objects."""
         stage.copies, stage.seconds = [], {}
+        self.drop_stashes([(stage, task) for task in stage.stashes])
         for task, holder in enumerate(stage.holders):
             if holder:
                 self._move(stage, task, None)
@@ -178,6 +198,7 @@ class Scheduler:
 
     def drop_spares(self, node: str, leaving: Collection[str]) -> None:
         """Delete what the node keeps only in case of a loss, but for its copies from `leaving` nodes."""
+        self.drop_stashes(self.stashes.on(node))
         to_be_read = stages_read_by(self._to_be_made())
         held = [(stage, task) for stage, task in self.held_by(node) if stage not in to_be_read]
         # What is left of a second pass is far cheaper to make again than the first.
@@ -187,6 +208,12 @@ class Scheduler:
         for stage, task in self.seconds_lost(node, leaving):
             if output := stage.outputs[task]:
                 self._effects.append(Discard(node, stage, task, output))
+
+    def drop_stashes(self, tasks: Iterable[TaskId]) -> None:
+        for task in tasks:
+            if stash := self.stashes.drop(*task):
+                self._effects.append(DiscardStash(stash.node, stash.objects))
+                self._requeue([task])
 
     def _to_be_made(self) -> list[TaskId]:
         """A gang demands its rows a few at a time, so the rest of a demanded stage counts too."""
@@ -279,6 +306,21 @@ class Scheduler:
         else:
             self.fail(stage, _came_back_different(stage, task, output))
 
+    def stashed(self, executor: str, objects: list[StashObject] | None, now: float) -> None:
+        """None means that it has failed."""
+        if executor not in self.stashes.begun:
+            return
+        ((stage, _), stash), state = self.stashes.begun[executor], self._executors[executor]
+        if objects is None or stage not in self._stages:
+            del self.stashes.begun[executor]
+        elif self.stashes.end(executor, objects):
+            # It may have outputs that have been lost since, for which the queue has its task wait.
+            self._is_queue_behind |= state.queue is not self._queue
+        else:
+            self._effects.append(DiscardStash(stash.node, objects))
+        state.since, state.queue = now, None
+        self._note_idle(executor)
+
     def stop_rivals(self, executor: str, now: float) -> bool:
         """It has done its tasks, but they count only once the others have ended. False if it is gone."""
         if (state := self._executors.get(executor)) is None:
@@ -344,6 +386,9 @@ class Scheduler:
                 stage.copies.remove(node)
         self.seconds_lost(node)
         self.outputs_lost(node, held := self.held_by(node))
+        for stage in {stage for stage, task in held if task in stage.missing}:
+            stage.losses += 1
+        self.drop_stashes(self.stashes.on(node))
         if is_awaited and held:
             self._awaited.setdefault(node, set()).update(held)
         self.stop_executors_on(node)
@@ -359,7 +404,7 @@ class Scheduler:
             if stage.seconds.get(task) == node:
                 self._swap(stage, task)
         for executor, state in list(self._executors.items()):
-            if state.node == node and not state.tasks:
+            if state.node == node and not (state.tasks or state.queue):
                 self._note_idle(executor)
 
     def _swap(self, stage: Stage, task: int) -> bool:
@@ -443,13 +488,16 @@ class Scheduler:
 
     def tick(self, now: float) -> None:
         """Call several times a second while there are executors."""
+        if self._is_queue_behind:
+            self._queue, self._is_queue_behind = None, False
+        self._may_stash = True
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
         may_stop = not (self._held_back or self._seeks_other_node)
         for executor, state in list(self._executors.items()):
             if not state.tasks:
-                if now - state.since > idle_s and may_stop and len(self._idle) > wanted:
+                if now - state.since > idle_s and may_stop and len(self._idle) > wanted and not state.queue:
                     self._stop(executor)
             elif (stage := state.tasks[0][0]) not in self._stages or not any(map(_is_missing, state.tasks)):
                 state.needless_since = state.needless_since or now
@@ -519,10 +567,26 @@ class Scheduler:
             slow = (state for state in self._executors.values() if state.node in self._stragglers.slow)
             alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
             self._race(alone, now)
-        self._current_queue()
+        self._fill_stashes(self._current_queue())
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
+
+    def _fill_stashes(self, queue: ReadyQueue) -> None:
+        """Once for each tick, and only with executors that have nothing else to do."""
+        if self.is_idle:
+            self.drop_stashes(self.stashes.on())
+        if not (self._may_stash and self._idle and queue.waiting):
+            return
+        self._may_stash, idle = False, defaultdict(list)
+        for executor in self._idle:
+            if (node := self._executors[executor].node) not in self.cramped:
+                idle[node].append(executor)
+        for executor, task in self.stashes.begin(queue.held_up_by_losses(), idle, self._staffed):
+            del self._idle[executor]
+            self._executors[executor].queue = queue
+            self._note_visit(self._executors[executor].node, task)
+            self._effects.append(FillStash(executor, *task))
 
     def _take(
         self,
@@ -671,9 +735,13 @@ class Scheduler:
         state.since, state.batch_size, state.backups = now, len(state.tasks), backups
         self._attempts.setdefault(task, []).append(executor)
         self._running[state.node] += 1
-        for stage in (task[0], *task[0].needs[task[1]].whole):
-            stage.visited.add(state.node)
+        self._note_visit(state.node, task)
         self._effects.append(RunTask(executor, *task))
+
+    @staticmethod
+    def _note_visit(node: str, task: TaskId) -> None:
+        for stage in (task[0], *task[0].needs[task[1]].whole):
+            stage.visited.add(node)
 
     def _end_attempt(self, executor: str, now: float) -> None:
         state = self._executors[executor]
@@ -698,6 +766,7 @@ class Scheduler:
 
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))
+        self.stashes.begun.pop(executor, None)
         self._requeue(self._executors[executor].tasks)
         while tasks := self._executors[executor].tasks:
             stage, task = tasks[0]
@@ -745,6 +814,8 @@ class Scheduler:
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
         stage.move(task, holder)
         self._changed[stage].append(task)
+        if task in stage.stashes and holder is not None:
+            self.drop_stashes([(stage, task)])
 
 
 def _is_missing(task: TaskId) -> bool:

@@ -11,7 +11,7 @@ import xxhash
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from drumline.data.operators.work import Output, Part
+from drumline.data.operators.work import Output, Part, StashObject
 from drumline.runtime.nodes.health import Setback
 
 # The holder of an output that has no objects, and so cannot be lost.
@@ -38,11 +38,36 @@ class Span(NamedTuple):
             yield task
 
 
+class Rest(NamedTuple):
+    """The outputs of a span that a task's stash lacks."""
+
+    stage: "Stage"
+    tasks: frozenset[int]
+
+    def missing(self) -> Iterator[int]:
+        return iter(sorted(self.tasks & self.stage.missing))
+
+
+class Stash(NamedTuple):
+    """What has been fetched for a task that has yet to run."""
+
+    node: str
+    rests: list[Rest]  # One for each of the task's `spans`.
+    objects: list[StashObject]
+
+
+class Buckets(NamedTuple):
+    start: int
+    stop: int
+    size: int
+
+
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
     tasks: Sequence[tuple["Stage", int]] = ()
     site: Site | None = None
     spans: Sequence[Span] = ()  # For some of `whole`: the only outputs that can have the task's buckets.
+    buckets: Buckets | None = None  # All that it reads of the `spans`, if those are measured shuffles.
 
     def all_spans(self) -> list[Span]:
         """One for each of `whole`."""
@@ -71,6 +96,8 @@ class Stage:
         self.bytes_on: Counter[str] = Counter()  # By holder.
         self.copies: list[str] = []  # Nodes that have fetched a broadcast side.
         self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
+        self.stashes: dict[int, Stash] = {}  # By task.
+        self.losses = 0  # Of nodes that had the only copy of an output.
         self.abandoned: dict[int, set[str]] = {}  # By task: nodes where an attempt at it was stopped.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
@@ -113,15 +140,20 @@ class Stage:
                 readers[span].append(task)
         return {span: tasks for span, tasks in readers.items() if read[span.stage] >= len(span.stage.needs)}
 
+    def unfetched(self, task: int) -> list[Span | Rest]:
+        """What the task needs of each of its `whole` stages."""
+        rests = {each.stage: each for each in self.stashes[task].rests} if task in self.stashes else {}
+        return [rests.get(span.stage, span) for span in self.needs[task].all_spans()]
+
     def keep_in_runs(self, length: int) -> None:
         """Gives each run of tasks a site, unless their inputs have a place. Call it before any demand."""
         sites = [Site() for _ in range(0, len(self.needs), length)]
         self.needs = [
-            Needs(whole, tasks, site if site or tasks else sites[at // length], spans)
-            for at, (whole, tasks, site, spans) in enumerate(self.needs)
+            Needs(whole, tasks, site if site or tasks else sites[at // length], spans, buckets)
+            for at, (whole, tasks, site, spans, buckets) in enumerate(self.needs)
         ]
 
-    def objects(self, tasks: range | None = None) -> Iterator[tuple[int, str, Part]]:
+    def objects(self, tasks: Sequence[int] | None = None) -> Iterator[tuple[int, str, Part]]:
         """The task, key and part of each object that was made, whether or not it is stored now."""
         for task in range(len(self.needs)) if tasks is None else tasks:
             if output := self.outputs[task]:

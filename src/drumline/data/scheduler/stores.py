@@ -55,7 +55,7 @@ class Stores:
         self._addresses = {node.id: node.store_address for node in session.nodes.values()}
         self._audits: dict[str, asyncio.Task[bool]] = {}
         self._quiet: frozenset[str] = frozenset()
-        self._passed_over_until: dict[str, float] = {}  # By address. Reads of it fail because they were told to.
+        self._passed_over_until: dict[str, float] = {}  # By address. Its readers were told to fail.
         self._absences = Absences(session, scheduler, self._list_objects, self._offer, changed)
         session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
@@ -154,7 +154,9 @@ class Stores:
         for node in before - self._quiet:
             self._scheduler.node_heard(node)
         for node in (fallen := sorted(self._quiet - before)):
-            stages = [stage for stage in self._stages.values() if node in stage.visited or stage.bytes_on[node]]
+            stages = [
+                stage for stage in self._stages.values() if node in stage.visited or stage.bytes_on[node]
+            ]
             self._absences.on_quiet(node)
             if groups := [stage.group for stage in stages if not stage.bytes_on[node]]:
                 self._passed_over_until[self.address(node)] = time.monotonic() + SILENT_SOURCE_S

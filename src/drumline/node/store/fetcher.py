@@ -88,7 +88,7 @@ class Fetcher:
         self._idle.close()
 
     def leave(self, source: str, groups: Sequence[str]) -> None:
-        """Reads of these groups fail now, or after a short silence, and their readers ask where else to go."""
+        """Reads of these groups fail now, or after a short silence, and their readers ask where to go."""
         now, left = time.monotonic(), {(source, group) for group in groups}
         self._left_until = {each: until for each, until in self._left_until.items() if until > now}
         self._left_until |= dict.fromkeys(left, now + SILENT_SOURCE_S)
