@@ -36,6 +36,12 @@ if "drumline.node" in sys.orig_argv:
     from drumline.node import daemon
     daemon.STAY_WARM_STORE_BYTES = 0
 """
+# As when shuffles fill over half of the disks. A gang's rows still get their copies.
+NO_ROOM = """
+if "drumline.start" in sys.orig_argv:
+    from drumline.runtime.libraries.on_import import on_import
+    on_import("drumline.data.scheduler.churn_copies", lambda module: setattr(module, "ROOM_SHARE", 0))
+"""
 HOG = """
 import contextlib, time
 import drumline as dl
@@ -240,6 +246,8 @@ CASES = {
     "members": stop_gang,
     "program": partial(stop_gang, by_program=True),
     "zone": lose_zone,
+    "no-room-10": partial(churn, every_s=10),
+    "no-room-5": partial(churn, every_s=5),
     "memory": hog_memory,
 } | {
     f"{sickness}-{where}".replace(" ", "-"): partial(sicken, sickness=sickness, where=where)
@@ -251,6 +259,8 @@ CASES = {
 def run(case: str, data: Path, args: argparse.Namespace) -> dict:
     limit = ("--memory-limit=700MB",) * (case == "memory")
     with breakable_cluster(Fleet, memory=args.memory, options=limit, has_stable=args.stable) as fleet:
+        if case.startswith("no-room"):
+            fleet.write(EACH_NODE_A_MACHINE + STAYS_WARM + NO_ROOM, "hook/sitecustomize.py")
         night = Night(fleet.up(), data, args.seconds, args.seed, args.replicas)
         with CASES.get(case, contextlib.nullcontext)(night):
             night.wait(lambda: False)
