@@ -160,7 +160,9 @@ class Night:
         executor, stage, task = effect
         needs, stash, is_run = stage.needs[task], stage.stashes.get(task), isinstance(effect, s.RunTask)
         spans = needs.all_spans() if is_run else needs.spans
-        wanted = {(span.stage, at) for span in spans for at in span.tasks} | set(needs.tasks if is_run else ())
+        wanted = {(span.stage, at) for span in spans for at in span.tasks} | set(
+            needs.tasks if is_run else ()
+        )
         for each in stash.objects if stash else ():
             wanted -= self.stashed[each.source][each.name]
         found = {each for each in wanted if each in self.held.get(each[0].holders[each[1]], ())}

@@ -13,11 +13,17 @@ from drumline.data.scheduler.stage import Needs, Span, Stage
 NODES = [f"n{i:02}" for i in range(32)]
 
 
+def stores(lost=()):
+    return SimpleNamespace(
+        address=str, is_prompt=lambda node: node not in lost, unless_quiet=lambda _, work: work
+    )
+
+
 def broadcast(lost=()):
     side = Stage("g", "side", [Needs()], is_broadcast=True)
     side.record(0, Output((Part(1, 8, "digest", b""),), 0))
     side.move(0, NODES[0])
-    places = ShuffleLocations(SimpleNamespace(address=str, is_in_use=lambda node: node not in lost), 0)
+    places = ShuffleLocations(stores(lost), 0)
     return side, lambda: {node: places.of_broadcast(side, node).sources for node in NODES if node not in lost}
 
 
@@ -40,7 +46,7 @@ def test_a_shuffles_table_goes_down_a_tree_too():
         return [places.for_reader(Span(stage, range(0)), table, node).sources for node in NODES[1:]]
 
     stage = Stage("g", "shuffle", [])
-    places = ShuffleLocations(SimpleNamespace(address=str, is_in_use=lambda node: True), 0)
+    places = ShuffleLocations(stores(), 0)
     sources = asyncio.run(tell_all())
     assert all(each[-1] == NODES[0] for each in sources)
     assert max(Counter(each[0] for each in sources).values()) == TABLE_FAN_OUT < len(sources)
@@ -66,7 +72,7 @@ def test_a_table_has_only_the_outputs_that_a_task_reads_and_serves_until_one_has
     for task in range(3):
         stage.record(task, Output((Part(1, 8, "digest", b""),), 0))
         stage.move(task, "a" if task else None)
-    places = ShuffleLocations(SimpleNamespace(address=str), 0)
+    places = ShuffleLocations(stores(), 0)
     asyncio.run(lose_and_make_again())
     assert len(stored) == 2
 

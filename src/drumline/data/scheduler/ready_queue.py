@@ -256,7 +256,9 @@ class ReadyQueue:
         near = next((source.holders[task] for source, task in stage.needs[index].tasks), None)
         if stash := stage.stashes.get(index):
             near = stash.node
-        if stage.outputs[index] is None:  # Lost outputs are made again wherever is soonest.
+        # Lost outputs are made again wherever is soonest. But with a bucket's parts on many nodes, any
+        # further loss would have all of it split again.
+        if stage.outputs[index] is None or (stage.needs[index].whole and not self._is_urgent):
             entry.site = stage.needs[index].site
         self._ready_count += 1
         heapq.heappush(self._ready, entry)

@@ -384,6 +384,8 @@ class Scheduler:
         for stage in self._stages:
             if node in stage.copies:
                 stage.copies.remove(node)
+            for site in (needs.site for needs in stage.needs if needs.site and needs.site.node == node):
+                site.node = None  # Or its tasks would be scattered, and every later loss would take some.
         self.seconds_lost(node)
         self.outputs_lost(node, held := self.held_by(node))
         for stage in {stage for stage, task in held if task in stage.missing}:

@@ -65,7 +65,7 @@ class Stashes:
             )
             if (node := min(free, key=used.__getitem__, default=None)) is None:
                 return
-            if needs.site and (own := needs.site.node) in staffed and own and not task[0].outputs[task[1]]:
+            if needs.site and (own := needs.site.node) in staffed and own:
                 node = own if idle.get(own) and self._fits(task, own, used[own]) else None
             if node:
                 yield from start(node, task, needs.spans)
