@@ -13,9 +13,10 @@ from unittest import mock
 from drumline.data.operators.work import Output, Part, StashObject
 from drumline.data.planner.shuffles import maps_in_a_run
 from drumline.data.planner.sizes import even_runs
-from drumline.data.scheduler import ready_queue, stashes
+from drumline.data.scheduler import ready_queue, stashes, stragglers
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Buckets, Needs, Site, Span, Stage
+from drumline.runtime.nodes.health import NodeHealth
 from tests.simulation.world import World, require
 
 OUTPUT = Output((Part(1, 8, "same", b""),))
@@ -46,7 +47,8 @@ class Night:
         self.shape, self.every_s, self.notice_s = shape, every_s, notice_s
         self.world = World(seed)
         self.random, self.names = self.world.random, itertools.count()
-        self.scheduler = s.Scheduler()
+        self.health = NodeHealth()
+        self.scheduler = s.Scheduler(self.health)
         self.scheduler.slots = shape.nodes * shape.slots
         self.held, self.stashed, self.silent = {}, {}, set()  # The first two are by node.
         self.node_of, self.calls, self.seconds = {}, {}, {}
@@ -111,6 +113,7 @@ class Night:
 
     def notice(self, node):
         del self.held[node], self.stashed[node]
+        self.health.note_absence(node, self.world.now)
         self.scheduler.node_lost(node)
         for executor, (effect, sources) in list(self.calls.items()):
             if node in sources and self.node_of[executor] != node:
@@ -194,6 +197,10 @@ class Night:
 
 def without_stashes():
     return mock.patch.object(ready_queue, "LOSSES_TO_STASH", sys.maxsize)
+
+
+def without_doubling():
+    return mock.patch.object(stragglers, "LONG_S", sys.maxsize)
 
 
 DESIGNS = {

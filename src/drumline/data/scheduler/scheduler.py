@@ -12,7 +12,7 @@ from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, stages_read_by
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stashes import Stashes
-from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
+from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, is_worth_doubling, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
 from drumline.runtime.nodes.health import NodeHealth, Setback, Trouble
 
@@ -27,6 +27,7 @@ RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of ta
 # Unless a gang waits. More late tasks than this wait for one busy store, which their backups would read too.
 MOST_RACING = 16
 MOST_ATTEMPTS = 3  # At once. Another backup then replaces the oldest, and each is given twice as long.
+FREE_SHARE = 4  # One slot in this many is kept from doubled tasks, for the work that follows.
 MAX_COPIES = 8
 NEIGHBOUR_COST = 0.2  # Tasks on one node share its link, its disk and its store's process.
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
@@ -123,6 +124,7 @@ class Scheduler:
         self._seeks_other_node = False  # A task waits for an executor on a node that has none.
         self._measured_at = 0.0  # When a stage last ran that others may follow.
         self._overdue: list[TaskId] = []
+        self._at_risk: list[TaskId] = []  # Long tasks with one attempt, while machines keep being lost.
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
         self._quiet: dict[str, list[TaskId]] = {}  # By node: its outputs whose second copies stand in.
@@ -473,7 +475,9 @@ class Scheduler:
         unsuited = len(self._idle) if self._seeks_other_node else self._held_back
         busy = len(self._executors) - len(self._idle) + unsuited
         waiting = self._queue.waiting if self._queue else 0
-        return max(min(busy + waiting + len(self._overdue), self.slots), len(self._executors))
+        return max(
+            min(busy + waiting + len(self._overdue) + len(self._at_risk), self.slots), len(self._executors)
+        )
 
     @property
     def is_idle(self) -> bool:
@@ -526,6 +530,10 @@ class Scheduler:
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}
+        long = set(filter(is_worth_doubling, running)) if self._health.is_churning(now) else ()
+        self._at_risk = (
+            [task for task, by in self._attempts.items() if task[0] in long and len(by) == 1] if long else []
+        )
 
     def _longest_idle_s(self, running: set[Stage], now: float) -> float:
         if any(stage.unknown and not stage.is_urgent for stage in running & self._stages):
@@ -570,9 +578,17 @@ class Scheduler:
             alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
             self._race(alone, now)
         self._fill_stashes(self._current_queue())
+        if self._at_risk and not queue.has_ready:
+            self._double(now)
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
+
+    def _double(self, now: float) -> None:
+        """All wait for a stage's last tasks, and a loss would have one of them begin again. The newest first."""
+        free = self.slots - self._running.total() - self.slots // FREE_SHARE
+        alone = [task for task in self._at_risk if len(self._attempts.get(task, ())) == 1]
+        self._at_risk = self._race(alone[::-1][: max(free, 0)], now)[::-1]
 
     def _fill_stashes(self, queue: ReadyQueue) -> None:
         """Once for each tick, and only with executors that have nothing else to do."""
