@@ -101,42 +101,43 @@ def test_rows_and_their_order_are_the_same_from_stashes(name, connected, monkeyp
 
 
 def test_bucket_sizes_are_added_up_though_the_maps_are_never_all_stored(connected, monkeypatch):
-    expected, measure, add_up = (
-        table().repartition(6, by="k").collect(),
-        query.Query.measure,
-        query.Query._add_up,
-    )
-    counted = []
+    expected, counted = table().repartition(6, by="k").collect(), []
 
-    async def measure_and_lose(self, stage, *arguments):
-        await measure(self, stage, *arguments)
-        self.engine.scheduler._awaited["away"] = {(stage, 0)}
-        self.engine.scheduler.release(stage, 0)
+    async def begin_after_a_loss(self, key, stage, *arguments, original=query.Query.sum_buckets):
+        stage.losses, self.engine.scheduler._awaited["away"] = 1, {(stage, 0)}
+        return await original(self, key, stage, *arguments)
 
-    async def add_up_and_lose(self, stage, node, tasks, *arguments):
-        found = await add_up(self, stage, node, tasks, *arguments)
+    async def add_up_and_lose(self, stage, node, tasks, *arguments, original=query.Query._add_up):
+        found = await original(self, stage, node, tasks, *arguments)
         counted.extend(tasks)
         self.engine.scheduler.release(stage, tasks[0])
         self.engine.scheduler.stop_awaiting("away")
         self.engine.wake()
         return found
 
-    monkeypatch.setattr(query.Query, "measure", measure_and_lose)
+    monkeypatch.setattr(query.Query, "sum_buckets", begin_after_a_loss)
     monkeypatch.setattr(query.Query, "_add_up", add_up_and_lose)
     assert_frame_equal(table().repartition(6, by="k").collect(), expected)
     assert sorted(counted) == list(range(16))
 
 
-SMALL_FLEET = Shape(12, 2, 0.5, 96, 6.0, 24, 0.3, shares=4)
+SMALL_FLEET = Shape(24, 2, 0.5, 192, 7.0, 48, 0.3, shares=2)
 
 
 @pytest.mark.parametrize("shape", [STORM, SMALL_FLEET], ids=["one pass", "two passes"])
 def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape):
-    every_s = 72 / shape.nodes
     for seed in range(3):
-        assert (night := Night(shape, seed, every_s)).run(300)
+        assert (night := Night(shape, seed, every_s=3)).run(600)
         night.scheduler.withdraw("query")
         night.decide()
         assert not night.scheduler.stashes.on()
+
+
+def test_its_reducers_would_hardly_ever_run_without_stashes():
+    def reducers_run():
+        (night := Night(STORM, 0, every_s=2)).run(150)
+        return night.runs["pairs"]
+
+    assert reducers_run() >= STORM.buckets
     with without_stashes():
-        assert not Night(shape, 0, every_s).run(300)
+        assert not reducers_run()

@@ -270,12 +270,11 @@ class ShufflePlanner:
         self, key: str, stage: Stage, tasks: Sequence[int], span: int, is_last_read: bool = True
     ) -> Shuffle:
         """Each run of `span` buckets is written by the next so many `tasks`."""
+        count = span * len(tasks)
+        summed = await self.query.sum_buckets(key, stage, count, span) if count > 1 else None
         await self.query.measure(stage, is_last_read)
         outputs = [output for output in stage.outputs if output]
-        if (count := span * len(tasks)) > 1:
-            bucket_sizes = await self.query.sum_buckets(key, stage, count, span)
-        else:
-            bucket_sizes = [sum(output.size for output in outputs)]
+        bucket_sizes = summed or [sum(output.size for output in outputs)]
         self.query.release_inputs(stage)
         objects = [0, *itertools.accumulate(sum(part.size > 0 for part in each.parts) for each in outputs)]
         bounds = [objects[task] for task in itertools.accumulate(tasks, initial=0)]
