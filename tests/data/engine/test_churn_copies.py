@@ -2,8 +2,10 @@
 
 import pytest
 
+from drumline.data.scheduler.churn_copies import covered
 from drumline.runtime.nodes.health import ABSENCE_MEMORY_S, NodeHealth
 from tests.data.engine.test_recovery import TRAINED, go, scans, start, submit_as_steps
+from tests.data.engine.test_scheduler import World, output
 from tests.support.waiting import wait_for
 
 
@@ -13,6 +15,23 @@ def test_only_losses_that_follow_each_other_closely_are_churn():
     assert not health.is_churning(1), "they were lost together"
     health.note_absence("n2", 10)
     assert health.is_churning(10) and not health.is_churning(ABSENCE_MEMORY_S + 2)
+
+
+def test_a_stage_needs_no_copies_while_all_that_is_made_from_it_has_them():
+    (world := World()).scheduler.demand("query", world.last, range(16))
+    world.settle()
+    *earlier, rows = stages = world.scan, world.pairs, world.partial, world.side, world.last
+    for task in range(16):
+        assert not covered(stages, set())
+        world.scheduler.copied("other", rows, task, output())
+    assert not covered(stages, set()), "a stage that is not yet planned may read them"
+    rows.is_urgent = True
+    before = covered(stages, set())
+    assert before == set(earlier)
+    world.scheduler.node_lost("other")
+    assert covered(stages, before) == before
+    world.scheduler.node_lost(rows.holders[0])
+    assert not covered(stages, before)
 
 
 def test_a_further_loss_makes_no_map_again_and_the_copies_go_with_their_query(make_cluster):

@@ -61,6 +61,18 @@ def test_its_tasks_get_backups_at_once_and_it_gets_no_more_until_it_is_heard():
     assert sum(world.node_of[each] == "n1" for each in world.running) == 2
 
 
+@pytest.mark.parametrize("seconds", [0.1, 5])
+@pytest.mark.parametrize("is_churning", [False, True])
+def test_the_last_long_tasks_run_twice_only_while_machines_keep_being_lost(seconds, is_churning):
+    (world := World()).scheduler._health.is_churning = lambda now: is_churning
+    world.scan.durations.append(seconds)
+    world.scheduler.demand("query", world.scan, range(4))
+    for _ in range(3):
+        world.decide()
+        world.scheduler.tick(world.now)
+    assert len(world.runs) == (6 if is_churning and seconds > 1 else 4), "a quarter of the slots stay free"
+
+
 NEVER_A_VERDICT = """
 import sys
 if "drumline.control" in sys.orig_argv:

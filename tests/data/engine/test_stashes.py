@@ -38,7 +38,7 @@ QUERIES = {
 
 
 async def never_all_at_once(engine, stage, remade):
-    """Takes away all other maps once the readers have stashed them, and does so again for half of the rest."""
+    """Two maps come late, one after the other. All but the last go once the readers have stashed them."""
     scheduler, stage.losses = engine.scheduler, stashes.LOSSES_TO_STASH
     stored = [task for task, holder in enumerate(stage.holders) if holder]
     last, second = stored[:1], stored[1:2]
@@ -127,7 +127,8 @@ SMALL_FLEET = Shape(24, 2, 0.5, 192, 7.0, 48, 0.3, shares=2)
 @pytest.mark.parametrize("shape", [STORM, SMALL_FLEET], ids=["one pass", "two passes"])
 def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape):
     for seed in range(3):
-        assert (night := Night(shape, seed, every_s=3)).run(600)
+        night = Night(shape, seed, every_s=3)
+        assert night.run(600)
         night.scheduler.withdraw("query")
         night.decide()
         assert not night.scheduler.stashes.on()

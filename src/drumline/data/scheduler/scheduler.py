@@ -211,6 +211,11 @@ class Scheduler:
             if output := stage.outputs[task]:
                 self._effects.append(Discard(node, stage, task, output))
 
+    def drop_seconds(self, stage: Stage, unless_held_by: Collection[str]) -> None:
+        for task in list(stage.seconds):
+            if (output := stage.outputs[task]) and stage.holders[task] not in unless_held_by:
+                self._effects.append(Discard(stage.seconds.pop(task), stage, task, output))
+
     def drop_stashes(self, tasks: Iterable[TaskId]) -> None:
         for task in tasks:
             if stash := self.stashes.drop(*task):
@@ -379,6 +384,13 @@ class Scheduler:
         return [
             (stage, task) for stage in stages for task, holder in enumerate(stage.holders) if holder == node
         ]
+
+    def by_worth(self, outputs: Iterable[TaskId]) -> list[TaskId]:
+        """The least first: spares, then what nobody has asked for yet, and last what is wanted soonest."""
+        places = {
+            (stage, task): at for stage, tasks in self._demands.values() for at, task in enumerate(tasks)
+        }
+        return sorted(outputs, key=lambda each: (not each[0].is_spare, -places.get(each, math.inf), each[1]))
 
     def node_lost(self, node: str, is_awaited: bool = False) -> None:
         """If it `is_awaited`, its outputs are made again only after `stop_awaiting`, or for a gang."""
@@ -585,7 +597,7 @@ class Scheduler:
         return effects
 
     def _double(self, now: float) -> None:
-        """All wait for a stage's last tasks, and a loss would have one of them begin again. The newest first."""
+        """All wait for a stage's last tasks, and a loss would have one begin again. The newest go first."""
         free = self.slots - self._running.total() - self.slots // FREE_SHARE
         alone = [task for task in self._at_risk if len(self._attempts.get(task, ())) == 1]
         self._at_risk = self._race(alone[::-1][: max(free, 0)], now)[::-1]

@@ -130,6 +130,10 @@ class Stage:
         return [part for output in self.outputs if output for part in output.parts]
 
     @cached_property
+    def inputs(self) -> set["Stage"]:
+        return {stage for needs in self.needs for stage in (*needs.whole, *(each for each, _ in needs.tasks))}
+
+    @cached_property
     def lazy_readers(self) -> dict[Span, list[int]]:
         """Its tasks, by what they read of lazy stages. A stage that reads only a sample of one has none."""
         readers: dict[Span, list[int]] = defaultdict(list)

@@ -18,6 +18,7 @@ class Drains:
         self._cluster = cluster
         self.nodes: frozenset[str] = frozenset()
         self._hung: list[str] = []
+        self.with_values: set[str] = set()  # The nodes whose values are being moved. Rows wait for those.
         self.movers: list[Mover] = []
         cluster.routes.add(Vacate, lambda _, notice: self._on_notice(notice))
         cluster.routes.add(EndProgram, lambda *_: os.kill(os.getpid(), signal.SIGKILL))

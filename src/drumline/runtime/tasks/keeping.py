@@ -31,7 +31,6 @@ class ValueKeeper:
         self._job, self._drains, self._local_store, self._absent = job, drains, local_store, absent
         self._references, self._cluster, self._health = job.references, job.pools.cluster, job.pools.health
         self._reader = ObjectReader(self._cluster.key)
-        self._moving: set[str] = set()
         self._full: dict[str, set[str]] = {}  # By draining node: those that had no room in its last pass.
         self._turns = itertools.count(os.getpid())
         self.close = self._reader.close
@@ -90,8 +89,8 @@ class ValueKeeper:
                 report.remainders.append(Remainder(node, f"{text}, for which no other node has room", True))
             else:
                 report.remainders.append(Remainder(node, text))
-            if node not in self._moving:
-                self._moving.add(node)
+            if node not in self._drains.with_values:
+                self._drains.with_values.add(node)
                 self._cluster.spawn(self._move_all(node, values))
 
     def _targets(self) -> list[NodeInfo]:
@@ -114,7 +113,7 @@ class ValueKeeper:
             except Error:
                 pass
         self._full[node] = full
-        self._moving.discard(node)
+        self._drains.with_values.discard(node)
 
     async def _move_if_there(self, value: tuple[int, Stored], target: NodeInfo) -> None:
         try:
