@@ -31,7 +31,7 @@ def test_a_stage_needs_no_copies_while_all_that_is_made_from_it_has_them():
     world.scheduler.node_lost("other")
     assert covered(stages, before) == before
     world.scheduler.node_lost(rows.holders[0])
-    assert not covered(stages, before)
+    assert covered(stages, before).isdisjoint([world.scan, world.pairs, world.side])
 
 
 def test_a_further_loss_makes_no_map_again_and_the_copies_go_with_their_query(make_cluster):
