@@ -14,7 +14,7 @@ The roofline is the slower of plain downloading and parsing from memory. `benchm
 | `posix_fadvise` for a local file | Linux caps each call at the device's own read-ahead, and S3 would need a second mechanism |
 | **A task lists the ranges that it will read, and threads fetch a window of them** | One mechanism for both. Readers do not change, so neither do frames or blocks |
 
-Only the last was built. For a disk, "fetching" is `sendfile` to `/dev/null`, which fills the page cache and copies nothing. For S3 the window is 24 MiB,
+Only the last was built. For a disk, "fetching" is `splice` to `/dev/null` ([at first `sendfile`](bugs/reading-ahead-counted-as-writing.md)), which fills the page cache and copies nothing. For S3 the window is 24 MiB,
 since it counts toward the executor's 150 MB. A text reader looks ahead for line ends before it reads on, so a small read never gives up a block.
 Each task starts with an empty window, and other executors use the link meanwhile.
 

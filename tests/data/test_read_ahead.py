@@ -4,6 +4,7 @@ import gzip
 import os
 import threading
 from contextlib import closing
+from types import SimpleNamespace
 
 import numpy as np
 import polars as pl
@@ -13,6 +14,7 @@ import drumline as dl
 from drumline.data.files import read_ahead
 from drumline.data.files.read_ahead import ReadAhead
 from drumline.data.files.s3 import S3Storage
+from drumline.data.operators.write_watch import WriteWatch
 from drumline.data.sources.source import PLAIN_SCAN, Tally
 from tests.support.waiting import wait_for
 
@@ -121,3 +123,12 @@ def test_the_next_local_file_is_read_into_the_page_cache(tmp_path, monkeypatch, 
     first = next(frames)
     wait_for(lambda: sum(sent) >= 1.5 * (tmp_path / "a.csv").stat().st_size, "the second file")
     assert pl.concat([first, *frames]).equals(pl.concat([rows, rows]))
+
+
+def test_reading_a_file_ahead_is_not_taken_for_a_functions_write(tmp_path):
+    def frames():
+        yield read_ahead._into_page_cache(SimpleNamespace(path=path), range(5, 2**21))
+
+    (path := tmp_path / "cold").write_bytes(bytes(2**20))
+    list((watch := WriteWatch()).watching(frames()))
+    assert not watch.has_written

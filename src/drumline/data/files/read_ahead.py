@@ -4,6 +4,7 @@ It only saves time. A reader gets the same bytes, and what was not foreseen is r
 """
 
 import contextlib
+import fcntl
 import io
 import os
 from collections import defaultdict, deque
@@ -27,6 +28,7 @@ _LOCAL_BYTES = 12 * BLOCK_BYTES  # They lie in the page cache.
 _LOCAL_THREADS = 2
 _LEAST_LOCAL_BYTES = 256 << 10  # If it is cached, a smaller file is parsed as soon as a thread is woken.
 _MARGIN_BYTES = 4 * BUFFER_BYTES  # For a header, or the rest of a record.
+_PIPE_BYTES = 2**18
 
 
 @dataclass(eq=False)
@@ -125,7 +127,17 @@ def _seems_cached(file: File) -> bool:
 
 
 def _into_page_cache(file: File, span: range) -> bytes:
-    """This copies nothing. `posix_fadvise` would read only as far as the kernel does by itself."""
-    with contextlib.suppress(OSError), io.FileIO(file.path) as source, io.FileIO(os.devnull, "w") as sink:
-        os.sendfile(sink.fileno(), source.fileno(), span.start, len(span))
+    """This copies nothing. `posix_fadvise` would read only as far as the kernel does by itself.
+
+    `sendfile` would count as a write, and so be taken for one of a user's function.
+    """
+    with contextlib.suppress(OSError), contextlib.ExitStack() as files:
+        ends = *os.pipe(), file.path, os.devnull
+        out, into, source, sink = (
+            files.enter_context(io.FileIO(*each)).fileno() for each in zip(ends, "rwrw", strict=True)
+        )
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(into, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+        while span and (size := os.splice(source, into, len(span), offset_src=span.start)):
+            span = span[os.splice(out, sink, size) :]
     return b""
