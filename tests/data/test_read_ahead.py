@@ -116,9 +116,15 @@ def test_an_object_that_changes_after_its_first_block_is_refused(s3_store, rows)
 def test_the_next_local_file_is_read_into_the_page_cache(tmp_path, monkeypatch, rows):
     for name in "a.csv", "b.csv":
         rows.write_csv(tmp_path / name)
-    sent, send = [], os.sendfile
+    sent, splice = [], os.splice
+
+    def counted(*given, **from_file):
+        size = splice(*given, **from_file)
+        sent.append(size if from_file else 0)
+        return size
+
     monkeypatch.setattr(read_ahead.linux, "cached_bytes", lambda fd: MIB)
-    monkeypatch.setattr(read_ahead.os, "sendfile", lambda *given: sent.append(send(*given)))
+    monkeypatch.setattr(read_ahead.os, "splice", counted)
     frames = as_one_task(dl.read_csv(tmp_path, schema=rows.schema), 48 * MIB)
     first = next(frames)
     wait_for(lambda: sum(sent) >= 1.5 * (tmp_path / "a.csv").stat().st_size, "the second file")

@@ -132,10 +132,9 @@ class LostSource(Request[bool], id=618):
 
 
 class PassOver(Request[None], id=638):
-    """From a program to each node: this store is quiet, and these groups are no longer read from it."""
+    """From a program to each node: the groups that are no longer read from each quiet or lost store."""
 
-    source: str
-    groups: list[str]
+    groups: dict[str, list[str]]  # By address. None at all means that the store is back.
 
 
 class IsPassedOver(Request[bool], id=639):

@@ -56,6 +56,7 @@ class Stores:
         self._audits: dict[str, asyncio.Task[bool]] = {}
         self._quiet: frozenset[str] = frozenset()
         self._passed_over_until: dict[str, float] = {}  # By address. Its readers were told to fail.
+        self._untold: dict[str, list[str]] = {}
         self._absences = Absences(session, scheduler, self._list_objects, self._offer, changed)
         session.routes.add(LostSource, lambda _, request: self._should_retry(request))
         self._prefix = f"{session.caller.job}/{GROUP_PREFIX}"
@@ -143,9 +144,11 @@ class Stores:
     def on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         for node in died:
             self._absences.on_death(node)
+            self._pass_over(node.id)
         self._addresses |= {node.id: node.store_address for node in joined}
         for node in joined:
             self._session.spawn_unchecked(self._absences.on_return(node.id))
+            self._turn_back_to(node.id)
         self._changed()
 
     def on_quiet(self) -> list[str]:
@@ -153,16 +156,35 @@ class Stores:
         before, self._quiet = self._quiet, self._session.quiet
         for node in before - self._quiet:
             self._scheduler.node_heard(node)
+            if node in self._session.nodes:
+                self._turn_back_to(node)
         for node in (fallen := sorted(self._quiet - before)):
-            stages = [
-                stage for stage in self._stages.values() if node in stage.visited or stage.bytes_on[node]
-            ]
             self._absences.on_quiet(node)
-            if groups := [stage.group for stage in stages if not stage.bytes_on[node]]:
-                self._passed_over_until[self.address(node)] = time.monotonic() + SILENT_SOURCE_S
-                self.tell(self._session.nodes.keys() - self._quiet, PassOver(self.address(node), groups))
+            self._pass_over(node)
         self._changed()
         return fallen
+
+    def _pass_over(self, node: str) -> None:
+        """Releases its readers, for each stage of which nothing more is to be read there."""
+        stages = (stage for stage in self._stages.values() if node in stage.visited)
+        if groups := [stage.group for stage in stages if not stage.bytes_on[node]]:
+            self._passed_over_until[self.address(node)] = time.monotonic() + SILENT_SOURCE_S
+            self._tell_readers(self.address(node), groups)
+
+    def _turn_back_to(self, node: str) -> None:
+        if self.address(node) in self._passed_over_until:
+            self._tell_readers(self.address(node), [])
+
+    def _tell_readers(self, source: str, groups: list[str]) -> None:
+        """The nodes of a zone go together, and share a message."""
+
+        def send() -> None:
+            news, self._untold = PassOver(self._untold), {}
+            self.tell(self._session.nodes.keys() - self._quiet, news)
+
+        if not self._untold:
+            asyncio.get_running_loop().call_later(FIRST_RETRY_S, send)
+        self._untold[source] = groups
 
     async def adopt(self, group: str) -> None:
         """Take over the outputs that an earlier attempt of this job left on the nodes."""

@@ -5,7 +5,7 @@ import contextlib
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import accumulate, starmap
 from weakref import WeakValueDictionary
@@ -28,6 +28,7 @@ REQUESTS_AT_ONCE, SHARED_REQUEST_BYTES = 32, 4 * 2**20
 REQUESTS_PER_SOURCE = 2
 # Ranges that have a second copy bear this much silence. Their holder is then passed over for a while.
 PATIENCE_S, PASSED_OVER_S = 0.4, 10.0
+LEFT_S = 60.0  # A gang's readers may have been told of a place this long before they read it.
 
 
 def part_of(ranges: Sequence[Range], offset: int, length: int) -> list[Range]:
@@ -87,12 +88,16 @@ class Fetcher:
         self._pacer.close()
         self._idle.close()
 
-    def leave(self, source: str, groups: Sequence[str]) -> None:
+    def leave(self, groups: Mapping[str, Sequence[str]]) -> None:
         """Reads of these groups fail now, or after a short silence, and their readers ask where to go."""
-        now, left = time.monotonic(), {(source, group) for group in groups}
-        self._left_until = {each: until for each, until in self._left_until.items() if until > now}
-        self._left_until |= dict.fromkeys(left, now + SILENT_SOURCE_S)
-        self._pass_over(source)
+        now, left = time.monotonic(), {(source, group) for source in groups for group in groups[source]}
+        self._left_until = {
+            read: until
+            for read, until in self._left_until.items()
+            if until > now and groups.get(read[0]) != []
+        } | dict.fromkeys(left, now + LEFT_S)
+        for source in filter(groups.get, groups):
+            self._pass_over(source)
         for end in [end for end, read in self._ends.items() if read in left]:
             del self._ends[end]
             with contextlib.suppress(OSError):

@@ -100,7 +100,7 @@ class StoreService:
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))
         routes.add(m.Annotate, lambda _, request: self._catalog.annotate(request.name, request.note))
-        routes.add(m.PassOver, lambda _, request: self._fetcher.leave(request.source, request.groups))
+        routes.add(m.PassOver, lambda _, request: self._fetcher.leave(request.groups))
         routes.add(m.IsPassedOver, lambda _, request: self._fetcher.has_left(request.source, request.group))
         routes.add(m.DemoteGroup, lambda _, request: self._catalog.demote(request.group))
 
