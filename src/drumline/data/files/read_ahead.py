@@ -132,7 +132,7 @@ def _into_page_cache(file: File, span: range) -> bytes:
     `sendfile` would count as a write, and so be taken for one of a user's function.
     """
     with contextlib.suppress(OSError), contextlib.ExitStack() as files:
-        ends = *os.pipe(), file.path, os.devnull
+        ends: list[int | str] = [*os.pipe(), file.path, os.devnull]
         out, into, source, sink = (
             files.enter_context(io.FileIO(*each)).fileno() for each in zip(ends, "rwrw", strict=True)
         )
