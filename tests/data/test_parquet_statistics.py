@@ -9,7 +9,7 @@ import pytest
 from drumline.data.files.listing import Portion
 from drumline.data.formats.parquet.footer import Footer
 from drumline.data.formats.parquet.groups import row_groups
-from drumline.data.formats.parquet.statistics import groups_that_may_match, groups_that_may_pass
+from drumline.data.formats.parquet.statistics import bounds_of, groups_that_may_match, groups_that_may_pass
 from drumline.data.sources.source import KeyRange
 from drumline.places.storage import File
 
@@ -45,7 +45,11 @@ CASES = [
 ]
 
 
-def kept_groups(path, predicate, schema=ROWS.schema, keep=groups_that_may_pass, **options):
+def passing(footer, groups, predicate, schema):
+    return groups_that_may_pass(footer, groups, bounds_of(predicate, schema), schema)
+
+
+def kept_groups(path, predicate, schema=ROWS.schema, keep=passing, **options):
     pq.write_table(ROWS.to_arrow(), path, row_group_size=100, **options)
     file = File(str(path), path.stat().st_size, "")
     with path.open("rb") as stream:

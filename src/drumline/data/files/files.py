@@ -45,7 +45,7 @@ NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
 class SchemaOptions:
     schema: Mapping[str, Any] | None
     overrides: Mapping[str, Any] | Sequence[Any] | None
-    sampled_files: int
+    sampled_files: int | None  # None is all.
     hive_partitioning: bool | None
     hive_schema: Mapping[str, Any] | None
     path_column: str | None
@@ -55,6 +55,7 @@ class FileSource:
     """Owns the listing and the schema of one reader call. Every file is read with that schema, or refused."""
 
     fixed_blocks = False
+    _conflicts: dict[str, str] = {}  # By column, the error for a query that uses it.
 
     def __init__(
         self, listing: Listing, format: Format, options: SchemaOptions, refuses_open: bool = False
@@ -71,7 +72,7 @@ class FileSource:
             hive = partition_schema(folders, None if options.hive_partitioning else roots)
         if options.schema is not None and options.overrides is not None:
             raise PlanError(f"{format.operator}: pass schema= or schema_overrides=, not both.")
-        if options.sampled_files < 1:
+        if options.sampled_files is not None and options.sampled_files < 1:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         self.sampled_files: list[File] = []
@@ -140,10 +141,11 @@ class FileSource:
 
         A declared one that comes from the folder names has None for a type.
         """
+        self._conflicts = {}
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
-        count = 1 if declared else options.sampled_files
-        others = _spread(files, options.sampled_files)
-        spread = list(islice(others, options.sampled_files))
+        most = options.sampled_files or len(files)
+        count, others = 1 if declared else most, _spread(files, most)
+        spread = list(islice(others, most))
         self.format = self.format.suited_to(self.storage, spread, in_files or ())
         samples = self._samples(chain(spread, others), count, in_files)
         first = next(iter(samples.values()), {})
@@ -169,7 +171,7 @@ class FileSource:
             each for own in samples.values() for each in own.items() if isinstance(each[1], frozenset)
         )
         self.short_years = {name for name, kinds in evidence if SHORT_YEARS in kinds}
-        merged = self.format.rules.merge(_with_folder_keys(samples, named))
+        merged = self.format.rules.merge(_with_folder_keys(samples, named), self._conflicts)
         searched = {}
         for name in merged if self.is_columnar else ():
             by_path = {path: own[name] for path, own in samples.items() if name in own}
@@ -207,7 +209,8 @@ class FileSource:
                         sampled = pending[name][file.path] = types_in(file, None).get(name, pl.Null())
                         if not isinstance(sampled, OnlyNulls) and not says_nothing(sampled):
                             del pending[name]
-        return {name: self.format.rules.common_type(name, by_path) for name, by_path in unknown.items()}
+        rules = self.format.rules
+        return {name: rules.common_type(name, by_path, self._conflicts) for name, by_path in unknown.items()}
 
     def _samples(
         self, files: Iterator[File], count: int, declared: Mapping[str, Any] | None
@@ -331,6 +334,9 @@ class FileSource:
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
+        for name in needed if not self.is_columnar else ():  # A columnar file shows its own type.
+            if name in self._conflicts:
+                raise InputError(self._conflicts[name])
         tests = self._folder_tests(predicate, options)
         calls_function = predicate is not None and has_function(predicate)
         writers = OpenWriters()
@@ -359,6 +365,7 @@ class FileSource:
                 self._folder_keys,
                 self._reads_folders,
                 calls_function,
+                self._conflicts,
             )
             wanted = list(run)
             if self._refuses_open:

@@ -34,6 +34,7 @@ class ColumnRules:
 
     missing: MissingColumns
     extra: ExtraColumns
+    is_by_name: bool = True  # Otherwise names go by place, so a change to one column may shift the others.
 
     def __post_init__(self) -> None:
         if self.missing not in ("insert", "raise") or self.extra not in ("ignore", "raise"):
@@ -41,10 +42,15 @@ class ColumnRules:
                 "missing_columns must be 'insert' or 'raise', and extra_columns 'ignore' or 'raise'."
             )
 
-    def complaint(self, found: Collection[str], expected: Collection[str]) -> str | None:
+    def complaint(
+        self, found: Collection[str], expected: Collection[str], used: Collection[str] | None = None
+    ) -> str | None:
+        """If a query names the columns that are `used`, a file may differ in the others."""
         found, expected = dict.fromkeys(found), dict.fromkeys(expected)  # A table may have 20,000 columns.
         missing = [name for name in expected if name not in found]
         extra = [name for name in found if name not in expected]
+        if self.is_by_name and used is not None and len(missing) < len(expected) and found.keys() >= {*used}:
+            return None
         if missing and extra and (self.missing == "raise" or len(missing) == len(expected)):
             return (
                 f"it has the columns {_few(extra)} in place of {_few(missing)}. Read it apart, or pass "
@@ -62,29 +68,34 @@ class ColumnRules:
             )
         return None
 
-    def merge(self, samples: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
-        """One schema for the sampled files."""
+    def merge(self, samples: Mapping[str, Mapping[str, Any]], conflicts: dict[str, str]) -> dict[str, Any]:
+        """One schema for the sampled files. A file that lacks a column is refused once that is used."""
         columns: dict[str, dict[str, Any]] = {}
         for path, sample in samples.items():
             names = spelled_as(sample, columns)
             grows = not columns or (self.missing == "insert" and self.extra == "raise")
-            if not grows and (complaint := self.complaint(names, columns)):
+            if not grows and (complaint := self.complaint(names, columns, ())):
                 raise InputError(f"{path}: compared with {next(iter(samples))}, {complaint}")
+            grows |= self.extra == "raise"
             for name, dtype in zip(names, sample.values(), strict=True):
                 if grows or name in columns:
                     columns.setdefault(name, {})[path] = dtype
-        return {name: self.common_type(name, by_path) for name, by_path in columns.items()}
+        return {name: self.common_type(name, by_path, conflicts) for name, by_path in columns.items()}
 
-    def common_type(self, name: str, by_path: Mapping[str, Any]) -> Any:
+    def common_type(self, name: str, by_path: Mapping[str, Any], conflicts: dict[str, str]) -> Any:
+        """If there is none, the latest type. `conflicts` then gets the error for a query that uses it."""
         merged, origin = pl.Null(), ""
         for path, sampled in by_path.items():
             if isinstance(sampled, OnlyNulls):
                 continue
             dtype = sampled.dtype if isinstance(sampled, FarTimes) else sampled
             if (wider := widen(merged, dtype)) is None:
-                raise InputError(
-                    f"{path}: the column {name!r} is {dtype}, but it is {merged} in {origin}. "
-                    "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
+                wider, conflicts[name] = (
+                    dtype,
+                    (
+                        f"{path}: the column {name!r} is {dtype}, but it is {merged} in {origin}. "
+                        "Choose its type with schema_overrides=, or read the files apart and use dl.concat."
+                    ),
                 )
             if wider != merged:
                 merged, origin = wider, path
@@ -163,14 +174,15 @@ def in_microseconds(dtype: Any) -> Any:
     return dtype
 
 
-def convert(column: pl.Series, dtype: Any, is_stated: bool) -> pl.Series | None:
+def convert(column: pl.Series, dtype: Any, is_stated: bool, is_disputed: bool) -> pl.Series | None:
     """The same values in the dataset's type, or None if any would change.
 
     Values cross into another kind of type, as from Decimal to Float64, only if the user stated that type.
+    They also cross into a text, unless the sampled files have disputed that type.
     """
     if column.null_count() == len(column):
         return pl.repeat(None, len(column), dtype=dtype, eager=True).alias(column.name)
-    if widen(column.dtype, dtype) is None and dtype != pl.String and not is_stated:
+    if widen(column.dtype, dtype) is None and (dtype != pl.String or is_disputed) and not is_stated:
         return None
     try:
         converted = _cast(column, dtype)
@@ -178,6 +190,21 @@ def convert(column: pl.Series, dtype: Any, is_stated: bool) -> pl.Series | None:
     except pl.exceptions.PolarsError:
         return None
     return converted if is_exact else None
+
+
+def without_further_fields(column: pl.Series, dtype: Any) -> pl.Series:
+    """Its structs keep only the fields that `dtype` has."""
+
+    def shared(own: Any, other: Any) -> Any:
+        if isinstance(own, pl.List) and isinstance(other, pl.List):
+            return pl.List(shared(own.inner, other.inner))
+        if not (isinstance(own, pl.Struct) and isinstance(other, pl.Struct)):
+            return own
+        theirs = other.to_schema()
+        kept = {f.name: shared(f.dtype, theirs[f.name]) for f in own.fields if f.name in theirs}
+        return pl.Struct(kept) if kept else own
+
+    return column if (kept := shared(column.dtype, dtype)) == column.dtype else _cast(column, kept)
 
 
 def _cast(column: pl.Series, dtype: Any) -> pl.Series:

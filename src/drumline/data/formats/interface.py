@@ -35,6 +35,12 @@ class ReadRequest:
     folder_keys: Collection[str] = ()  # The columns that some files hold, and that folders name too.
     reads_folders: bool = False  # Then even a folder above the input overrules a footer's note of its key.
     has_function: bool = False  # In the predicate.
+    conflicts: Collection[str] = ()  # The columns whose types differ between the sampled files.
+
+    @property
+    def used(self) -> Sequence[str] | None:
+        """The needed columns, if the query would take no others."""
+        return self.needed if self.options.names_columns else None
 
     def keys_in_folder(self, file: File, held: Collection[str] = ()) -> dict[str, str | None]:
         """What the file's folder says of those columns, apart from the ones that the file holds."""

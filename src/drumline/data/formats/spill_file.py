@@ -1,18 +1,14 @@
 """What a task has no room for, in a file on the node's disk."""
 
 import contextlib
-import io
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import pyarrow as pa
 
 from drumline.errors import OutOfSpaceError
 from drumline.runtime.context import current_worker, in_worker
-from drumline.system import linux
 from drumline.system.encryption import ScratchFile
-
-_COPIED_BYTES = 4 << 20
 
 
 @contextlib.contextmanager
@@ -21,21 +17,6 @@ def spill_file() -> Iterator["SpillFile"]:
         file = ScratchFile(current_worker().scratch if in_worker() else None)
     with contextlib.closing(file):
         yield SpillFile(file)
-
-
-@contextlib.contextmanager
-def sparse_copy(stream: io.BufferedIOBase, ranges: Iterable[tuple[int, int]]) -> Iterator[str]:
-    """The path of a file that has only these ranges of the stream, each in its place.
-
-    Polars must read it plain, so it is in memory.
-    """
-    with open(linux.memfd_create("row-group"), "wb") as file:
-        for start, stop in ranges:
-            file.seek(stream.seek(start))
-            for at in range(start, stop, _COPIED_BYTES):
-                file.write(stream.read(min(_COPIED_BYTES, stop - at)))
-        file.flush()
-        yield f"/proc/self/fd/{file.fileno()}"
 
 
 class SpillFile:

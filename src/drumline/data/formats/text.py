@@ -2,7 +2,6 @@
 
 import bz2
 import codecs
-import gzip
 import io
 import lzma
 import re
@@ -343,10 +342,21 @@ def _batches(chunks: Iterable[Chunk[L]]) -> Iterator[list[Chunk[L]]]:
             yield batch
 
 
+@contextmanager
+def _inflated(raw: io.BufferedReader) -> Iterator[Any]:
+    from isal import igzip, isal_zlib  # Three times as fast as zlib.
+
+    try:
+        with igzip.open(raw) as stream:
+            yield stream
+    except isal_zlib.error as error:
+        raise zlib.error(error) from None
+
+
 def _decompressed(raw: io.BufferedReader, file: File, stack: ExitStack) -> Any:
     head = raw.peek(10)[:10]
     if head.startswith(b"\x1f\x8b"):
-        return stack.enter_context(gzip.open(raw))
+        return stack.enter_context(_inflated(raw))
     # Hadoop's default codec writes zlib streams. `x^` may also begin a text, so there the name must agree.
     is_zlib = head.startswith(_ZLIB) or (head.startswith(b"x^") and file.path.endswith((".deflate", ".zz")))
     if is_zlib or _ZSTD.match(head):

@@ -4,7 +4,7 @@ import copy
 import itertools
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from operator import is_not
@@ -19,7 +19,7 @@ from drumline.data.logical.expressions import column_names
 from drumline.data.logical.fences import with_fences
 from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.fingerprint import calls_function
-from drumline.data.logical.lowered import Project, Read
+from drumline.data.logical.lowered import Project, Read, Reshaped
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
@@ -133,7 +133,7 @@ def _as_select(node: nodes.Reshape) -> Plan:
     if before is None or not after or node.method not in ("drop", "rename"):
         return node
     sources = after if node.method == "drop" else before
-    return nodes.Select(
+    return Reshaped(
         node.inputs, tuple(_column(old).alias(new) for old, new in zip(sources, after, strict=True))
     )
 
@@ -252,8 +252,11 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
     order = list(walk(plan))
     wants: dict[Plan, Wanted] = {plan: _never_empty(plan, wanted)}
     narrowed: dict[Plan, tuple[dict[str, Any], list[Wanted]]] = {}
+    whole = {plan} if wanted is None else set[Plan]()  # Those of which any further column would be used.
     for node in reversed(order):
         changes, needs = _narrow(node, wants[node])
+        changes |= {"names_columns": True} if isinstance(node, Read) and node not in whole else {}
+        whole.update(_used_whole(node, needs, node in whole))
         needs = [_never_empty(child, need) for child, need in zip(node.inputs, needs, strict=True)]
         narrowed[node] = changes, needs
         for child, need in zip(node.inputs, needs, strict=True):
@@ -270,6 +273,15 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
         same = not changes and inputs == node.inputs
         rebuilt[node] = _project(node if same else replace(node, inputs=inputs, **changes), wants[node])
     return rebuilt[plan]
+
+
+def _used_whole(node: Plan, needs: list[Wanted], is_whole: bool) -> Iterator[Plan]:
+    chooses = isinstance(node, nodes.Select | nodes.Aggregate) and not isinstance(node, Reshaped)
+    for child, need in zip(node.inputs, needs, strict=True):
+        if need is None or (is_whole and not chooses):
+            # A concat of unlike datasets has selected all that each has.
+            is_widened = isinstance(node, nodes.Concat) and isinstance(child, nodes.Select)
+            yield from (child, *child.inputs) if is_widened else (child,)
 
 
 def _never_empty(node: Plan, wanted: Wanted) -> Wanted:

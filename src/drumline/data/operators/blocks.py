@@ -19,7 +19,7 @@ from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part, part_key
 from drumline.data.planner import sizes
-from drumline.data.sources.source import KeyRange, ScanOptions, Source, Split
+from drumline.data.sources.source import PLAIN_SCAN, KeyRange, ScanOptions, Source, Split
 from drumline.protocol.store_messages import Keep
 from drumline.storage.object_client import Buffer
 
@@ -40,9 +40,11 @@ class ReadSplit:
     columns: tuple[str, ...] | None
     predicate: pl.Expr | None
     joins: tuple[KeyTests, ...] = ()  # Later ones, which would drop the rows that have no partner.
+    options: ScanOptions = PLAIN_SCAN  # Those that depend on the query.
 
     def __reduce__(self) -> tuple[object, ...]:
-        return ReadSplit, (self.source.for_executors(), self.columns, self.predicate, self.joins)
+        source = self.source.for_executors()
+        return ReadSplit, (source, self.columns, self.predicate, self.joins, self.options)
 
     def __call__(self, context: Context, split: Split) -> Frames:
         options = self._options(context)
@@ -68,7 +70,9 @@ class ReadSplit:
     def _options(self, context: Context) -> ScanOptions:
         tests = [join.key_tests(context, self.source.schema) for join in self.joins]
         ranges, key_test = [each for each, _ in tests if each], _all([each for _, each in tests])
-        return ScanOptions(True, True, key_test, ranges, parses_plain_lines=True)
+        return self.options._replace(
+            skips_lines=True, joins_groups=True, key_test=key_test, key_ranges=ranges, parses_plain_lines=True
+        )
 
 
 def is_text(source: Source) -> bool:

@@ -118,7 +118,9 @@ class NodePlanner(ABC):
         if not self.choose("reads twice", read.source.is_columnar and not flow.stored):
             return None
         names = names or (next(iter(flow.schema)),)
-        branch = replace(flow.branches[0], reader=blocks.ReadSplit(read.source, names, read.predicate))
+        reader = flow.branches[0].reader
+        assert isinstance(reader, blocks.ReadSplit)
+        branch = replace(flow.branches[0], reader=replace(reader, columns=names))
         return replace(flow, branches=(branch,), schema=pl.Schema({n: flow.schema[n] for n in names}))
 
     def check(self, *schemas: pl.Schema | None) -> pl.Schema | None:

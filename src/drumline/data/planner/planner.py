@@ -43,6 +43,7 @@ from drumline.data.planner.node import NodePlanner
 from drumline.data.planner.query import Query, together
 from drumline.data.planner.schemas import learn_schema, likely_schema
 from drumline.data.planner.windows import WindowPlanner
+from drumline.data.sources.source import PLAIN_SCAN, ScanOptions
 from drumline.errors import PlanError
 from drumline.system.garbage import making_lasting_objects
 
@@ -228,9 +229,10 @@ class _Operators(NodePlanner):
             if share := await asyncio.to_thread(decoded_share, middle, source.storage, names):
                 estimate = int(total * share)
         scanned = frozenset(node.columns or source.schema if source.is_columnar else ())
-        branch = Branch(
-            blocks.ReadSplit(source, node.columns, node.predicate), inputs, is_raw=True, scanned=scanned
-        )
+        options = ScanOptions(decodes_remote=True, names_columns=node.names_columns)
+        options = PLAIN_SCAN if self.is_of_0_7 else options
+        reader = blocks.ReadSplit(source, node.columns, node.predicate, options=options)
+        branch = Branch(reader, inputs, is_raw=True, scanned=scanned)
         estimate //= 1 if node.predicate is None else FILTER_GUESS
         return Flow((branch,), (node.operator,), estimate).as_blocks(source.fixed_blocks)
 

@@ -42,6 +42,8 @@ class ScanOptions(NamedTuple):
     key_test: pl.Expr | None = None
     key_ranges: Sequence[KeyRange] = ()  # For leaving out row groups and folders. No row is tested by them.
     parses_plain_lines: bool = False  # Without Polars, which gives the same rows another size.
+    decodes_remote: bool = False  # Polars decodes Parquet from S3, in place of Arrow.
+    names_columns: bool = False  # The query uses no others, so they are neither parsed nor compared.
 
 
 PLAIN_SCAN = ScanOptions()

@@ -297,7 +297,7 @@ class CsvFormat:
             names = [name for name in layout.names if name not in padding]
             keys = tuple(request.keys_in_folder(portion.file, names))
             origin = _Origin(layout, folder_of(portion.file.path) if keys else "", keys)
-            if complaint := self.rules.complaint([*names, *keys], request.schema):
+            if complaint := self.rules.complaint([*names, *keys], request.schema, request.used):
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
             stop = text.enter(portion, None if syntax.comment else boundary)

@@ -53,10 +53,10 @@ class Example(NamedTuple):
 class CsvColumnRules(ColumnRules):
     """Types come from the texts of all sampled files, as if those were one file."""
 
-    def common_type(self, name: str, by_path: Mapping[str, Any]) -> Any:
+    def common_type(self, name: str, by_path: Mapping[str, Any], conflicts: dict[str, str]) -> Any:
         if all(isinstance(evidence, frozenset) for evidence in by_path.values()):
             return type_of(name, frozenset().union(*by_path.values()))
-        return super().common_type(name, by_path)
+        return super().common_type(name, by_path, conflicts)
 
 
 def survey(texts: pl.DataFrame, notation: Notation) -> dict[str, dict[Any, Example]]:

@@ -19,6 +19,7 @@ from drumline.data.operators.codec import map_leaves
 
 OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
+_KEY_WITH_VALUE = r'"\s*:\s*[^\sn]'
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
 
 
@@ -218,7 +219,7 @@ def culprit(line: bytes, schema: Mapping[str, Any]) -> str:
 def holds_every_value(frame: pl.DataFrame, data: bytes) -> bool:
     """A quick proof that no key was left out: as many values were parsed as the text has keys with values."""
     text = pl.Series([data]).cast(pl.String, strict=False)
-    keys: int | None = text.str.count_matches(r'"\s*:\s*[^\sn]').item()
+    keys: int | None = text.str.count_matches(_KEY_WITH_VALUE).item()
     return keys == sum(map(_count_values, frame))
 
 
@@ -231,8 +232,9 @@ def _count_values(column: pl.Series, with_items: bool = False, is_item: bool = F
     return count
 
 
-def refuse_new_keys(data: bytes, row_type: pl.Struct) -> None:
+def refuse_new_keys(data: bytes, row_type: pl.Struct, is_whole: bool = True) -> None:
     for offset, row in decoded(data):
+        row = row if is_whole else {field.name: row.get(field.name) for field in row_type.fields}
         if (key := _new_key(row, row_type)) is not None:
             raise RecordError(
                 offset,
@@ -240,6 +242,14 @@ def refuse_new_keys(data: bytes, row_type: pl.Struct) -> None:
                 "schema_overrides=, guess from more with infer_schema_length=None and infer_schema_files=, "
                 "or name the columns that you want in schema=.",
             )
+
+
+def refuse_new_fields(data: bytes, frame: pl.DataFrame) -> None:
+    """Keys within the values of these columns. Those beside them are not looked at."""
+    nested = {each.name: each.dtype for each in frame if "Struct" in str(each.dtype)}
+    for texts in parse(data, dict.fromkeys(nested, pl.String)) if nested else ():
+        if texts.str.count_matches(_KEY_WITH_VALUE).sum() != _count_values(frame[texts.name], is_item=True):
+            refuse_new_keys(data, pl.Struct(nested), is_whole=False)
 
 
 def _new_key(value: Any, dtype: Any) -> str | None:

@@ -57,7 +57,7 @@ class NdjsonFormat:
     decoder: Decoder
     ignore_errors: bool
     sampled_rows: SampledRows
-    is_guessed: bool  # Then a key that the sample lacked is an error, and is not left out silently.
+    is_guessed: bool  # Then a key that the sample lacked is an error, if the query would have used it.
     chosen: Mapping[str, Any]  # The types that the user gave.
     nan_as_null: bool | None = None  # Among floats. No other type has a NaN, so there it is a null.
 
@@ -116,12 +116,7 @@ class NdjsonFormat:
         except (msgspec.DecodeError, UnicodeDecodeError):
             is_sound = False
         if not (rows := data if is_sound else self._objects(json_lines.lines_of(data), Tally())).isspace():
-            try:
-                guess.add(rows)
-            except pl.exceptions.PolarsError as error:
-                raise RecordError(
-                    0, f"the values from here on have no common type ({error}). Pass schema=."
-                ) from None
+            guess.add(rows)
 
     def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
@@ -152,9 +147,8 @@ class NdjsonFormat:
                 yield Chunk(portion.file, start, data, origin)
 
     def _parse(self, data: bytes, request: ReadRequest) -> pl.DataFrame:
-        schema = {
-            name: request.schema[name] for name in (request.schema if self.is_guessed else request.needed)
-        }
+        is_whole = self.is_guessed and request.used is None
+        schema = {name: request.schema[name] for name in (request.schema if is_whole else request.needed)}
         tally = Tally()
         try:
             frame = json_lines.parse(data, schema)
@@ -165,11 +159,17 @@ class NdjsonFormat:
             data, frame = self._parse_mended(data, schema, tally)
         else:
             frame = self._without_half_pairs(frame, data, list(request.needed), tally)
-        if self.is_guessed and not json_lines.holds_every_value(frame, data):
+        if is_whole and not json_lines.holds_every_value(frame, data):
             json_lines.refuse_other_spellings(data, request.schema, schema)
             json_lines.refuse_new_keys(data, pl.Struct(schema))
-        elif not self.is_guessed and json_lines.may_be_respelled(frame, data):
-            json_lines.refuse_other_spellings(data, request.schema, schema)
+        elif not is_whole:
+            if json_lines.may_be_respelled(frame, data):
+                json_lines.refuse_other_spellings(data, request.schema, schema)
+            if self.is_guessed:
+                json_lines.refuse_new_fields(data, frame)
+            if self.is_guessed and any(column.null_count() == frame.height for column in frame):
+                # A new key may be that column under another name.
+                json_lines.refuse_new_keys(data[: data.find(b"\n") + 1], pl.Struct(request.schema))
         suspects = {
             each.name: each.dtype
             for each in frame

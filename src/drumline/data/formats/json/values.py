@@ -1,7 +1,9 @@
 """Guesses the types of JSON lines, and mends values that a column's type holds but Polars does not read."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
@@ -55,6 +57,22 @@ class Guess:
 
 
 def _polars_guess(rows: bytes) -> dict[str, Any]:
+    """A key whose values have no common type, such as objects and lists, is a text."""
+    with suppress(pl.exceptions.PolarsError):
+        return _scanned(rows)
+    by_key, types = defaultdict[str, list[bytes]](list), {}
+    for row in msgspec.json.Decoder(dict[str, msgspec.Raw]).decode_lines(rows):
+        for key, value in row.items():
+            by_key[key].append(b'{"v":%b}\n' % value)
+    for key, values in by_key.items():
+        try:
+            types[key] = _scanned(b"".join(values))["v"]
+        except pl.exceptions.PolarsError:
+            types[key] = pl.String()
+    return types
+
+
+def _scanned(rows: bytes) -> dict[str, Any]:
     return dict(pl.scan_ndjson(b" " + rows, infer_schema_length=None).collect_schema())
 
 

@@ -1,4 +1,4 @@
-"""Decodes Parquet with Arrow: what is remote, too large to decode at once, or beyond Polars."""
+"""Decodes Parquet with Arrow: what is too large to decode at once, or beyond Polars."""
 
 import io
 from collections import Counter

@@ -4,7 +4,7 @@ import copy
 import io
 import json
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import Any
@@ -22,11 +22,13 @@ from drumline.data.formats.parquet.types import (
 )
 from drumline.errors import InputError
 from drumline.places.storage import File
+from drumline.system import linux
 
 POLARS_ERRORS = (pl.exceptions.PolarsError, pl.exceptions.PanicException)
 
 _MAGIC = b"PAR1"
 _TAIL_BYTES = 64 << 10  # Holds most footers whole, which saves a request.
+_COPIED_BYTES = 1 << 20
 _SCHEMAS_KEPT = 8  # A query's tables take turns.
 _HINT = b"ARROW:schema"  # The key under which writers note the types that Parquet itself lacks.
 _TICKS_PER_S = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
@@ -124,6 +126,22 @@ class Footer:
 
     def chunks(self, group: int, leaves: Iterable[int]) -> list[Any]:
         return list(map(self.metadata.row_group(group).column, leaves))
+
+    @contextmanager
+    def sparse_copy(self, stream: io.BufferedIOBase, ranges: Iterable[tuple[int, int]]) -> Iterator[str]:
+        """The path of a file that has only the footer and these ranges, each in its place.
+
+        Polars must read it plain, so it is in memory.
+        """
+        with open(linux.memfd_create("row-groups"), "wb") as file:
+            file.seek(self.file.size - len(ending := _as_file(self._footer)[len(_MAGIC) :]))
+            file.write(ending)
+            for start, stop in sorted(ranges):
+                file.seek(stream.seek(start))
+                for at in range(start, stop, _COPIED_BYTES):
+                    file.write(stream.read(min(_COPIED_BYTES, stop - at)))
+            file.flush()
+            yield f"/proc/self/fd/{file.fileno()}"
 
     def metadata_for(self, group: int, columns: Iterable[str]) -> Any:
         """Arrow cannot decode delta-encoded texts as categories, so it then has to give them as texts."""

@@ -9,9 +9,9 @@ import re
 from bisect import bisect_right
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import groupby, islice
 from typing import Any, NamedTuple, Self
 
@@ -23,16 +23,28 @@ from drumline.data.files.hive import as_text, folder_of, partition_of, partition
 from drumline.data.files.listing import Portion
 from drumline.data.files.ranges import RangeReader
 from drumline.data.files.watched import WatchedReads
-from drumline.data.formats.drift import ColumnRules, FarTimes, OnlyNulls, convert, in_microseconds, spelled_as
+from drumline.data.formats.drift import (
+    ColumnRules,
+    FarTimes,
+    OnlyNulls,
+    convert,
+    in_microseconds,
+    spelled_as,
+    without_further_fields,
+)
 from drumline.data.formats.interface import ReadRequest
 from drumline.data.formats.parquet import arrow as parquet_arrow
 from drumline.data.formats.parquet import keys as parquet_keys
 from drumline.data.formats.parquet.footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.formats.parquet.groups import RowGroup, row_groups, runs
 from drumline.data.formats.parquet.pages import pages_are_sound
-from drumline.data.formats.parquet.statistics import groups_that_may_match, groups_that_may_pass
+from drumline.data.formats.parquet.statistics import (
+    Bound,
+    bounds_of,
+    groups_that_may_match,
+    groups_that_may_pass,
+)
 from drumline.data.formats.parquet.types import times
-from drumline.data.formats.spill_file import sparse_copy
 from drumline.data.logical.expressions import tests_of_keys
 from drumline.data.operators import codec
 from drumline.data.sources.source import FRAME_BYTES, Split
@@ -45,7 +57,7 @@ SMALL_FILE_BYTES = 256 << 10  # Read whole, and together with its neighbours.
 GROUP_BYTES = 4 * FRAME_BYTES  # Polars decodes a row group at once, so Arrow streams the larger ones.
 
 _PARQUET_NAME = re.compile(r"(?i)\.(parquet|parq|pq|pqt)(\.\w+)?$")
-_ENDING_BYTES = 8  # After the footer: its length, and `PAR1`.
+_FOOTER_BYTES = 2 << 20  # A larger one takes about as long to parse as a frame to decode.
 _BUFFER_BYTES = 1 << 20  # For the stored bytes of each column that Arrow decodes.
 _REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for one column, and for few.
 
@@ -249,7 +261,6 @@ class _Reader:
 
     def read_portion(self, portion: Portion) -> Iterator[pl.DataFrame]:
         request = self._request
-        read = self._read_local if request.storage.is_local else self._read_remote
         with request.storage.open(portion.file) as stream:
             with blamed(portion.file):
                 footer = self._with_folder_keys(footer_of(portion.file, stream))
@@ -258,9 +269,12 @@ class _Reader:
                 numbers = [group.number for group in groups]
                 footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
                 groups = groups_that_may_match(footer, groups, request.options.key_ranges, request.schema)
-            yield from read(footer, stream, groups, columns)
+            if request.storage.is_local:
+                yield from self._read_groups(footer, stream, groups, columns)
+            else:
+                yield from self._read_remote(footer, stream, self._may_pass(footer, groups), columns)
 
-    def _read_local(
+    def _read_groups(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
     ) -> Iterator[pl.DataFrame]:
         int96 = footer.columns.int96.intersection(columns)
@@ -271,11 +285,10 @@ class _Reader:
         limit_bytes, done = 2 * FRAME_BYTES if is_joined else FRAME_BYTES, 0
         while run := next(runs(islice(groups, done, None), limit_bytes), None):
             frame, done = None, done + len(run)
-            suits_polars = footer.suits_polars and run[0].decoded_bytes <= GROUP_BYTES
-            if suits_polars and self._is_sound(footer, stream, run):
-                scan = _local_scan(footer).select(cs.by_name(columns))
-                rows = scan.slice(run[0].first_row, sum(group.rows for group in run))
-                frame = self._by_polars(rows, footer.file, footer.columns, int96)
+            with self._sound_scan(footer, stream, run) as scan:
+                if scan is not None:
+                    rows = scan.select(cs.by_name(columns)).slice(run[0].first_row, sum(e.rows for e in run))
+                    frame = self._by_polars(rows, footer.file, footer.columns, int96)
             if frame is None:
                 yield from self._by_arrow(footer, stream, self._may_pass(footer, run), columns)
                 continue
@@ -284,18 +297,37 @@ class _Reader:
                 limit_bytes = GROUP_BYTES if keeps_little else FRAME_BYTES
             yield from codec.slices(frame, 2 * FRAME_BYTES) if is_joined else [frame]
 
-    def _is_sound(self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]) -> bool:
-        """Checks what Polars is about to read by the file's path."""
-        used = self._may_pass(footer, groups)
-        with blamed(footer.file):
-            if isinstance(stream.raw, WatchedReads):
-                stream.raw.cover(each for group in used for each in group.ranges)
-            return all(pages_are_sound(stream, group.ranges) for group in groups)
+    @contextmanager
+    def _sound_scan(
+        self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]
+    ) -> Iterator[pl.LazyFrame | None]:
+        """For Polars to read these groups by a path. None if it must not."""
+        with ExitStack() as stack:
+            with blamed(footer.file):
+                if not footer.suits_polars or groups[0].decoded_bytes > GROUP_BYTES:
+                    scan = None
+                elif self._request.storage.is_local:
+                    if isinstance(stream.raw, WatchedReads):
+                        used = self._may_pass(footer, groups)
+                        stream.raw.cover(each for group in used for each in group.ranges)
+                    scan = _local_scan(footer)
+                else:
+                    ranges = [each for group in groups for each in group.ranges]
+                    path = stack.enter_context(footer.sparse_copy(stream, ranges))
+                    scan, stream = _scan(path), stack.enter_context(open(path, "rb"))
+                is_sound = scan is not None and all(pages_are_sound(stream, each.ranges) for each in groups)
+            yield scan if is_sound else None
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
     ) -> Iterator[pl.DataFrame]:
-        groups = self._may_pass(footer, groups)
+        """Polars gets a copy in memory of a few groups at a time, and parses the footer for each."""
+        is_small = all(group.decoded_bytes <= GROUP_BYTES for group in groups)
+        suits_polars = footer.suits_polars and is_small and footer.metadata.serialized_size <= _FOOTER_BYTES
+        if suits_polars and self._request.options.decodes_remote:
+            if isinstance(stream.raw, RangeReader):
+                stream.raw.expect(each for group in groups for each in group.ranges)
+            return self._read_groups(footer, stream, groups, columns)
         share = _REMOTE_BUFFERS_BYTES // len(footer.columns.leaves(columns))
         buffer_bytes = max(_BUFFER_BYTES, min(_REMOTE_BUFFER_BYTES, share))
         if isinstance(stream.raw, RangeReader):
@@ -306,12 +338,16 @@ class _Reader:
 
     def _may_pass(self, footer: Footer, groups: list[RowGroup]) -> list[RowGroup]:
         """Polars skips by statistics itself. Arrow gives frames for each group, so skipping moves no cut."""
-        return groups_that_may_pass(footer, groups, self._request.predicate, self._request.schema)
+        return groups_that_may_pass(footer, groups, self._bounds, self._request.schema)
+
+    @cached_property
+    def _bounds(self) -> list[Bound]:
+        return bounds_of(self._request.predicate, self._request.schema)
 
     def _present(self, file: File, columns: Columns) -> list[str]:
         """The needed columns that the file has, or any one that tells how many rows there are."""
         own = self._own_names(columns)
-        if complaint := self._rules.complaint(own, self._request.schema):
+        if complaint := self._rules.complaint(own, self._request.schema, self._request.used):
             raise InputError(f"{file.path}: {complaint}")
         stored = [own[name] for name in self._request.needed if own.get(name) in columns.schema]
         return stored or list(columns.schema)[:1]
@@ -390,7 +426,9 @@ class _Reader:
         name, dtype = column.name, self._request.schema[column.name]
         if column.dtype == dtype:
             return column
-        if (converted := convert(column, dtype, is_stated=name not in self._request.guessed)) is not None:
+        column = without_further_fields(column, dtype) if self._rules.extra == "ignore" else column
+        is_stated, is_disputed = name not in self._request.guessed, name in self._request.conflicts
+        if (converted := convert(column, dtype, is_stated, is_disputed)) is not None:
             return converted
         if self._own_names(columns)[name] in columns.int96 and column.dtype == in_microseconds(dtype):
             raise InputError(
@@ -419,8 +457,7 @@ def _may_be_beyond_arrow(
 def _whole_group(
     footer: Footer, stream: io.BufferedIOBase, group: RowGroup, columns: list[str]
 ) -> pl.DataFrame:
-    ending = footer.file.size - footer.metadata.serialized_size - _ENDING_BYTES, footer.file.size
-    with sparse_copy(stream, [*group.ranges, ending]) as file:
+    with footer.sparse_copy(stream, group.ranges) as file:
         rows = _scan(file).select(cs.by_name(columns)).slice(group.first_row, group.rows)
         return rows.collect(engine="streaming")
 

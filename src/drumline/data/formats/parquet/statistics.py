@@ -1,7 +1,7 @@
 """Leaves out the row groups whose least and greatest values show that no row passes a filter."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import polars as pl
 
@@ -15,17 +15,32 @@ _MIRRORED = {"Lt": "Gt", "LtEq": "GtEq", "Gt": "Lt", "GtEq": "LtEq", "Eq": "Eq"}
 _TIME_UNITS = {"ms": "milliseconds", "us": "microseconds", "ns": "nanoseconds"}
 
 
+class Bound(NamedTuple):
+    """An inequality that holds for every row which passes a filter."""
+
+    column: str
+    is_upper: bool
+    test: pl.Expr
+
+
+def bounds_of(predicate: pl.Expr | None, schema: Mapping[str, Any]) -> list[Bound]:
+    if predicate is None:
+        return []
+    types = pl.Schema(schema) if set(predicate.meta.root_names()) <= schema.keys() else None
+    return [
+        Bound(name, op.startswith("Lt"), _comparison(name, op, bound))
+        for test in all_of(predicate, types)
+        for name, op, bound in comparisons(test)
+    ]
+
+
 def groups_that_may_pass(
-    footer: Footer, groups: list[RowGroup], predicate: pl.Expr | None, schema: Mapping[str, Any]
+    footer: Footer, groups: list[RowGroup], bounds: Sequence[Bound], schema: Mapping[str, Any]
 ) -> list[RowGroup]:
     """`schema` has the dataset's types. A column that the file stores as another type decides nothing."""
-    if predicate is None:
-        return groups
-    types = pl.Schema(schema) if set(predicate.meta.root_names()) <= schema.keys() else None
-    for test in all_of(predicate, types):
-        for name, operator, bound in comparisons(test):
-            if groups and _is_stored_alike(footer, name, schema):
-                groups = _within_bound(footer, groups, name, operator, bound)
+    for bound in bounds:
+        if groups and _is_stored_alike(footer, bound.column, schema):
+            groups = _within_bound(footer, groups, bound)
     return groups
 
 
@@ -48,17 +63,19 @@ def _is_stored_alike(footer: Footer, name: str, schema: Mapping[str, Any]) -> bo
     return footer.columns.paths.count(name) == 1 and footer.schema.get(name) == schema.get(name, ())
 
 
-def _within_bound(
-    footer: Footer, groups: list[RowGroup], name: str, operator: str, bound: Tree
-) -> list[RowGroup]:
+def _comparison(name: str, operator: str, bound: Tree) -> pl.Expr:
+    return from_tree({"BinaryExpr": {"left": {"Column": name}, "op": operator, "right": bound}})
+
+
+def _within_bound(footer: Footer, groups: list[RowGroup], bound: Bound) -> list[RowGroup]:
     """A group has a value below a bound only if its least is, and above one only if its greatest is."""
+    name, is_upper, passes = bound
     dtype, leaf = footer.schema[name], footer.columns.paths.index(name)
     found = [footer.chunks(group.number, [leaf])[0].statistics for group in groups]
-    end = "min_raw" if operator.startswith("Lt") else "max_raw"
+    end = "min_raw" if is_upper else "max_raw"
     ends = [getattr(each, end) if _is_usable(each, dtype) else None for each in found]
     if all(each is None for each in ends):
         return groups
-    passes = from_tree({"BinaryExpr": {"left": {"Column": name}, "op": operator, "right": bound}})
     # Not strictly, because a writer may cut a long text short within a character.
     verdicts = pl.Series(name, ends).cast(dtype, strict=False).to_frame().select(passes).to_series()
     return [group for group, verdict in zip(groups, verdicts, strict=True) if verdict is not False]
