@@ -3,6 +3,7 @@
 import io
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -14,14 +15,15 @@ WHOLE_BYTES = 256 << 10  # A request takes longer than the transfer of this much
 _MOST_AHEAD_BYTES = 8 << 20
 _GAP_BYTES = 1 << 20  # Reading this much takes about as long as another request.
 _SPAN_BYTES = 8 << 20
+_SPANS_AT_ONCE, _BEGUN_BYTES = 8, 3 * _SPAN_BYTES
 _LOOK_BYTES = 4 * BUFFER_BYTES
 
 
 class RangeReader(io.RawIOBase):
     """Makes one request for a read of any size, and reads ever further ahead of small reads in order.
 
-    It holds one reply at a time. First it asks `fetched` for the bytes from a position on, and tells it
-    whether the reader has got that far, or is only looking ahead.
+    It holds one reply at a time, unless told to fetch ahead. First it asks `fetched` for the bytes from a
+    position on, and tells it whether the reader has got that far, or is only looking ahead.
     """
 
     def __init__(
@@ -34,10 +36,19 @@ class RangeReader(io.RawIOBase):
         self._run = range(0)  # The latest reads that followed each other.
         self._held, self._span, self._ahead = memoryview(b""), range(0), BUFFER_BYTES
         self._expected: list[Range] = []
+        self._threads: ThreadPoolExecutor | None = None
+        self._begun: dict[int, Future[bytes]] = {}  # By their places among the expected spans.
 
-    def expect(self, ranges: Iterable[Range]) -> None:
+    def expect(self, ranges: Iterable[Range], fetches_ahead: bool = False) -> None:
         """Says that these will be read in rising order, so that near ones are fetched together."""
-        self._expected = _coalesce(ranges)
+        self._expected, self._begun = _coalesce(ranges), {}
+        if fetches_ahead and len(self._expected) > 1:
+            self._threads = self._threads or ThreadPoolExecutor(_SPANS_AT_ONCE)
+
+    def close(self) -> None:
+        if self._threads:
+            self._threads.shutdown(wait=False, cancel_futures=True)
+        super().close()
 
     def readable(self) -> bool:
         return True
@@ -69,17 +80,33 @@ class RangeReader(io.RawIOBase):
 
     def _from_reply(self, count: int) -> memoryview:
         if self._position not in self._span:
-            span = self._next_span(count)
+            span, at = self._next_span(count), self._expected_at()
             self._held, self._span = memoryview(b""), range(0)  # Or two replies would be held for a while.
-            self._held, self._span = memoryview(self._fetch(span)), span
+            if at is not None and self._threads:
+                span, data = range(*self._expected[at]), self._with_next(self._threads, at)
+            else:
+                data = self._fetch(span)
+            self._held, self._span = memoryview(data), span
         return self._held[self._position - self._span.start :]
+
+    def _expected_at(self) -> int | None:
+        at = bisect_right(self._expected, self._position, key=lambda span: span[0]) - 1
+        return at if at >= 0 and self._position < self._expected[at][1] else None
+
+    def _with_next(self, threads: ThreadPoolExecutor, at: int) -> bytes:
+        """That expected span. Those after it are begun too, as far as there is room."""
+        earlier, self._begun, room_bytes = self._begun, {}, _BEGUN_BYTES
+        for place, (start, stop) in enumerate(self._expected[at : at + _SPANS_AT_ONCE], at):
+            if (room_bytes := room_bytes - (stop - start)) < 0 and place > at:
+                break
+            self._begun[place] = earlier.get(place) or threads.submit(self._fetch, range(start, stop))
+        return self._begun.pop(at).result()
 
     def _next_span(self, count: int) -> range:
         if self._size <= WHOLE_BYTES:
             return range(self._size)
-        before = bisect_right(self._expected, self._position, key=lambda span: span[0])
-        if before and self._position < (stop := self._expected[before - 1][1]):
-            return range(self._position, min(stop, self._size))
+        if (at := self._expected_at()) is not None:
+            return range(self._position, min(self._expected[at][1], self._size))
         is_streaming = self._position == self._span.stop and count <= _MOST_AHEAD_BYTES // 8
         # Never less than a buffer ahead, since `BufferedReader` ends a large read by filling its own.
         self._ahead = min(2 * self._ahead, _MOST_AHEAD_BYTES) if is_streaming else BUFFER_BYTES

@@ -24,6 +24,8 @@ from drumline.system import linux
 
 BLOCK_BYTES = 8 << 20
 _REMOTE_BYTES = 3 * BLOCK_BYTES  # They lie in the executor's own memory.
+# With memory to borrow, it holds two whole portions, and fetches each as two halves.
+WIDE_BYTES, _HALVED_BYTES = 13 * BLOCK_BYTES, 6 * BLOCK_BYTES
 _LOCAL_BYTES = 12 * BLOCK_BYTES  # They lie in the page cache.
 _LOCAL_THREADS = 2
 _LEAST_LOCAL_BYTES = 256 << 10  # If it is cached, a smaller file is parsed as soon as a thread is woken.
@@ -42,11 +44,13 @@ class _Block:
 class ReadAhead:
     """A storage for one task, which will open these portions' files in this order. Close it afterwards."""
 
-    def __init__(self, storage: Storage, portions: Sequence[Portion]) -> None:
+    def __init__(self, storage: Storage, portions: Sequence[Portion], is_wide: bool = False) -> None:
         self._storage, self.is_local = storage, storage.is_local
         self.find, self.list = storage.find, storage.list
         self._fetch = storage.read if isinstance(storage, S3Storage) else _into_page_cache
-        self._room_bytes = _LOCAL_BYTES if self.is_local else _REMOTE_BYTES
+        is_wide, self._portions = is_wide and not self.is_local, portions
+        self._room_bytes = _LOCAL_BYTES if self.is_local else WIDE_BYTES if is_wide else _REMOTE_BYTES
+        self._head: _Block | None = None  # Of the latest file, for each of its portions.
         self._threads = ThreadPoolExecutor(_LOCAL_THREADS if self.is_local else REQUESTS_AT_ONCE)
         self._unopened: dict[File, deque[int]] = defaultdict(deque)
         self._started, self._waiting = deque[_Block](), deque[_Block]()
@@ -58,7 +62,7 @@ class ReadAhead:
                 )
             if portion.file.size and not is_at_hand.get(portion.file):
                 self._unopened[portion.file].append(number)
-                self._waiting += (_Block(number, portion.file, span) for span in _spans(portion))
+                self._waiting += (_Block(number, portion.file, span) for span in _spans(portion, is_wide))
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -78,6 +82,8 @@ class ReadAhead:
 
     def _fetched(self, portion: int, position: int, is_progress: bool) -> memoryview | None:
         """The bytes from there to the end of their block. A mere look ahead gives up no block."""
+        # A reader first looks for the end of its portion.
+        is_progress &= position < self._portions[portion].stop - 1
         blocks = self._blocks() if is_progress else iter(self._started)
         own = takewhile(lambda block: block.portion == portion, blocks)
         if (block := next((each for each in own if position in each.span), None)) is None:
@@ -94,26 +100,38 @@ class ReadAhead:
         """Drops the blocks before it, and starts as many as there is room for."""
         while (first := (self._started or self._waiting)[0]) is not block:
             (self._started or self._waiting).popleft()
-            if first.data:
+            if first.data and first is not self._head:
                 first.data.cancel()
         room_bytes = self._room_bytes - sum(len(each.span) for each in self._started)
         while self._waiting and len(self._started) < REQUESTS_AT_ONCE:
             if (room_bytes := room_bytes - len(self._waiting[0].span)) < 0:
                 return
             self._started.append(block := self._waiting.popleft())
+            if (head := self._head) and (head.file, head.span) == (block.file, block.span):
+                block.data = head.data
+                continue
             block.data = self._threads.submit(self._fetch, block.file, block.span)
+            self._head = block if block.span == range(_MARGIN_BYTES) else head
 
 
-def _spans(portion: Portion) -> Iterator[range]:
+def _spans(portion: Portion, is_wide: bool) -> Iterator[range]:
     """In the order of a text reader: the header, the first record of the next portion, and then the body."""
     size = portion.file.size
     start, stop = max(portion.start - 1, 0), min(portion.stop + _MARGIN_BYTES, size)
     if start:
         yield range(min(_MARGIN_BYTES, size))
+    look = range(portion.stop - 1, min(stop + LOOKAHEAD_BYTES, size))
+    # If there is room for all of the body, its last block has that record too.
+    if portion.stop - portion.start <= (_HALVED_BYTES if is_wide else BLOCK_BYTES):
+        middle = (start + stop + BLOCK_BYTES) // 2 // BLOCK_BYTES * BLOCK_BYTES
+        middles = [middle] if stop - start > 2 * BLOCK_BYTES else []
+        yield from (range(*each) for each in pairwise([start, *middles, look.stop]))
+        return
     if portion.stop < size:
-        yield range(portion.stop - 1, min(stop + LOOKAHEAD_BYTES, size))
+        yield look
     # Stores keep objects in parts, usually of this size. A range across two of them may cost the store both.
-    bounds = start, *range(start - start % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop
+    step = 4 * BLOCK_BYTES if is_wide else BLOCK_BYTES
+    bounds = start, *range(start - start % BLOCK_BYTES + step, stop, step), stop
     yield from (range(*each) for each in pairwise(bounds))
 
 

@@ -349,7 +349,7 @@ def _inflated(raw: io.BufferedReader) -> Iterator[Any]:
     try:
         with igzip.open(raw) as stream:
             yield stream
-    except isal_zlib.error as error:
+    except isal_zlib.error as error:  # type: ignore[misc]  # Its stub calls the class an instance.
         raise zlib.error(error) from None
 
 

@@ -20,6 +20,7 @@ import polars._plr as plr
 
 from drumline.errors import Error
 from drumline.protocol.types import NodeInfo
+from drumline.runtime.context import current_worker
 from drumline.storage.object_client import Store
 from drumline.system import linux
 
@@ -67,6 +68,11 @@ _mallctl = _find_mallctl()
 def return_polars_memory() -> None:
     if _mallctl:
         _mallctl(b"arena.4096.purge", None, None, None, 0)  # 4096 stands for all arenas.
+
+
+def may_borrow(store: Store, size: int) -> bool:
+    """For a task that cannot give it back at once, so only while the store is far from needing it."""
+    return store.untouched_bytes() - UNLENT_BYTES >= 4 * size * max(current_worker().node.slots, 1)
 
 
 def start_limiting(node: NodeInfo, store: Store) -> None:

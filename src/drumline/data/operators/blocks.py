@@ -13,8 +13,8 @@ from msgspec import Struct
 
 from drumline.data.files.files import FileSource
 from drumline.data.files.listing import cut_portions
-from drumline.data.files.read_ahead import ReadAhead
-from drumline.data.operators import codec
+from drumline.data.files.read_ahead import WIDE_BYTES, ReadAhead
+from drumline.data.operators import allocators, codec
 from drumline.data.operators.batching import batched, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part, part_key
@@ -59,7 +59,8 @@ class ReadSplit:
             return
         parts = [each for split in splits for each in self._in_parts(split)]
         portions = source.portions_to_fetch(parts, self.predicate, self._options(context))
-        with closing(ReadAhead(source.storage, portions)) as storage:
+        is_wide = not source.storage.is_local and allocators.may_borrow(context.store, WIDE_BYTES)
+        with closing(ReadAhead(source.storage, portions, is_wide)) as storage:
             yield replace(self, source=source.through(storage))
 
     def _in_parts(self, split: Split) -> list[Split]:

@@ -285,13 +285,13 @@ class _Reader:
         limit_bytes, done = 2 * FRAME_BYTES if is_joined else FRAME_BYTES, 0
         while run := next(runs(islice(groups, done, None), limit_bytes), None):
             frame, done = None, done + len(run)
-            with self._sound_scan(footer, stream, run) as scan:
+            with self._sound_scan(footer, stream, run) as (scan, held):
                 if scan is not None:
                     rows = scan.select(cs.by_name(columns)).slice(run[0].first_row, sum(e.rows for e in run))
                     frame = self._by_polars(rows, footer.file, footer.columns, int96)
-            if frame is None:
-                yield from self._by_arrow(footer, stream, self._may_pass(footer, run), columns)
-                continue
+                if frame is None:
+                    yield from self._by_arrow(footer, held, self._may_pass(footer, run), columns)
+                    continue
             if is_joined:
                 keeps_little = 2 * codec.size_of(frame) < sum(group.decoded_bytes for group in run)
                 limit_bytes = GROUP_BYTES if keeps_little else FRAME_BYTES
@@ -300,8 +300,8 @@ class _Reader:
     @contextmanager
     def _sound_scan(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup]
-    ) -> Iterator[pl.LazyFrame | None]:
-        """For Polars to read these groups by a path. None if it must not."""
+    ) -> Iterator[tuple[pl.LazyFrame | None, io.BufferedReader]]:
+        """For Polars to read these groups by a path, or None if it must not. And a stream that has them."""
         with ExitStack() as stack:
             with blamed(footer.file):
                 if not footer.suits_polars or groups[0].decoded_bytes > GROUP_BYTES:
@@ -316,7 +316,7 @@ class _Reader:
                     path = stack.enter_context(footer.sparse_copy(stream, ranges))
                     scan, stream = _scan(path), stack.enter_context(open(path, "rb"))
                 is_sound = scan is not None and all(pages_are_sound(stream, each.ranges) for each in groups)
-            yield scan if is_sound else None
+            yield scan if is_sound else None, stream
 
     def _read_remote(
         self, footer: Footer, stream: io.BufferedReader, groups: list[RowGroup], columns: list[str]
@@ -326,7 +326,7 @@ class _Reader:
         suits_polars = footer.suits_polars and is_small and footer.metadata.serialized_size <= _FOOTER_BYTES
         if suits_polars and self._request.options.decodes_remote:
             if isinstance(stream.raw, RangeReader):
-                stream.raw.expect(each for group in groups for each in group.ranges)
+                stream.raw.expect((each for group in groups for each in group.ranges), fetches_ahead=True)
             return self._read_groups(footer, stream, groups, columns)
         share = _REMOTE_BUFFERS_BYTES // len(footer.columns.leaves(columns))
         buffer_bytes = max(_BUFFER_BYTES, min(_REMOTE_BUFFER_BYTES, share))
