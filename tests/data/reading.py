@@ -4,15 +4,15 @@ import pickle
 
 import polars as pl
 
-from drumline.data.sources.source import Tally
+from drumline.data.sources.source import PLAIN_SCAN, Tally
 
 
-def read(dataset, split_bytes=1 << 25, columns=None, predicate=None, tally=None):
+def read(dataset, split_bytes=1 << 25, columns=None, predicate=None, tally=None, options=PLAIN_SCAN):
     source = dataset.plan.source
     remote = pickle.loads(pickle.dumps(source.for_executors()))
     splits = pickle.loads(pickle.dumps(source.splits(source.pin(), split_bytes)))
     tally = Tally() if tally is None else tally
-    frames = [frame for split in splits for frame in remote.read([split], columns, predicate, tally)]
+    frames = [frame for split in splits for frame in remote.read([split], columns, predicate, tally, options)]
     assert all(
         frame.schema == {name: dataset.schema[name] for name in columns or dataset.schema} for frame in frames
     )

@@ -245,7 +245,7 @@ def test_missing_and_extra_columns_need_an_option(tmp_path, sampled):
     with pytest.raises(dl.InputError, match=r"2\.csv.*'b'.*missing_columns='insert'"):
         read(dl.read_csv([both, one], infer_schema_files=sampled))
     with pytest.raises(dl.InputError, match=r"1\.csv.*'b'.*extra_columns='ignore'"):
-        read(dl.read_csv([one, both], infer_schema_files=sampled))
+        read(dl.read_csv([one, both], infer_schema_files=1))
     filled = dl.read_csv([both, one], infer_schema_files=sampled, missing_columns="insert")
     assert read(filled).rows() == [(1, 2), (3, None)]
     assert read(filled, columns=["b"]).rows() == [(2,), (None,)]

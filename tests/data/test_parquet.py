@@ -226,7 +226,7 @@ def test_the_override_that_a_conflict_advises_works(tmp_path, values, dtype, exp
     for at, value in enumerate(values):
         save(tmp_path / f"{at}.parquet", {"x": [value]})
     with pytest.raises(dl.InputError, match="schema_overrides"):
-        dl.read_parquet(tmp_path)
+        read(dl.read_parquet(tmp_path))
     assert read(dl.read_parquet(tmp_path, schema_overrides={"x": dtype}))["x"].to_list() == expected
 
 

@@ -6,16 +6,20 @@ import threading
 from contextlib import closing
 from types import SimpleNamespace
 
+import duckdb
 import numpy as np
 import polars as pl
 import pytest
+from pyarrow import parquet
 
 import drumline as dl
 from drumline.data.files import read_ahead
 from drumline.data.files.read_ahead import ReadAhead
 from drumline.data.files.s3 import S3Storage
+from drumline.data.formats.parquet import arrow
 from drumline.data.operators.write_watch import WriteWatch
-from drumline.data.sources.source import PLAIN_SCAN, Tally
+from drumline.data.sources.source import PLAIN_SCAN, ScanOptions, Tally
+from tests.data.reading import read
 from tests.support.waiting import wait_for
 
 pytestmark = pytest.mark.usefixtures("only_loopback")
@@ -43,20 +47,21 @@ def fetched(monkeypatch):
     return requests
 
 
-def as_one_task(dataset, split_bytes, predicate=None):
+def as_one_task(dataset, split_bytes, predicate=None, is_wide=False):
     source = dataset.plan.source
     splits = source.splits(source.pin(), split_bytes)
     with closing(
-        ReadAhead(source.storage, source.portions_to_fetch(splits, predicate, PLAIN_SCAN))
+        ReadAhead(source.storage, source.portions_to_fetch(splits, predicate, PLAIN_SCAN), is_wide)
     ) as storage:
         for split in splits:
             yield from source.through(storage).read([split], None, predicate, Tally())
 
 
+@pytest.mark.parametrize("is_wide", [False, True])
 @pytest.mark.parametrize("split_bytes", [5 * MIB, 22 * MIB, 48 * MIB])
 @pytest.mark.parametrize("name", ["a.csv", "a.ndjson", "a.csv.gz"])
 def test_the_frames_are_the_same_and_nothing_is_waited_for_unforeseen(
-    s3_store, fetched, rows, name, split_bytes
+    s3_store, fetched, rows, name, split_bytes, is_wide
 ):
     format = name.split(".")[1]
     data = getattr(rows, f"write_{format}")().encode()
@@ -68,11 +73,41 @@ def test_the_frames_are_the_same_and_nothing_is_waited_for_unforeseen(
     splits = source.splits(source.pin(), split_bytes)
     plain = [frame for split in splits for frame in source.read([split], None, None, Tally())]
     fetched.clear()
-    frames = list(as_one_task(dataset, split_bytes))
+    frames = list(as_one_task(dataset, split_bytes, is_wide=is_wide))
     assert list(map(len, frames)) == list(map(len, plain))
     assert pl.concat(frames).equals(rows)
     assert not any(is_unforeseen for _, _, is_unforeseen in fetched)
     assert sum(len(span) for _, span, _ in fetched) <= len(data) + 2 * MIB * (len(splits) - 1)
+    assert not is_wide or len(fetched) <= 2 * len(splits) + 1
+
+
+def by_duckdb(rows, path):
+    """It adds Bloom filters, which are not fetched."""
+    duckdb.from_arrow(rows.to_arrow()).write_parquet(str(path), row_group_size=20_000)
+
+
+def with_page_index(rows, path):
+    parquet.write_table(rows.to_arrow(), path, 20_000, compression=None, write_page_index=True)
+
+
+@pytest.mark.parametrize("writer", [by_duckdb, with_page_index, pl.DataFrame.write_parquet])
+@pytest.mark.parametrize("test", [None, pl.col("kind") == 3, pl.col("index").is_between(50_000, 90_000)])
+def test_polars_decodes_remote_parquet(s3_store, tmp_path, monkeypatch, rows, writer, test):
+    writer(rows := rows.with_row_index().with_columns(kind=pl.col("id") % 7), path := tmp_path / "a.parquet")
+    s3_store.objects["a.parquet"] = path.read_bytes()
+    dataset = dl.read_parquet("s3://b/a.parquet", storage_options=s3_store.options())
+    monkeypatch.setattr(arrow, "decode", None)
+    found = read(dataset, columns=["id", "text"], predicate=test, options=ScanOptions(decodes_remote=True))
+    assert found.equals((rows if test is None else rows.filter(test))["id", "text"])
+
+
+def test_a_damaged_page_of_remote_parquet_is_refused(s3_store, tmp_path, rows):
+    parquet.write_table(rows.to_arrow(), path := tmp_path / "a", compression=None, write_page_checksum=True)
+    (data := bytearray(path.read_bytes()))[1000] ^= 1
+    s3_store.objects["a.parquet"] = bytes(data)
+    dataset = dl.read_parquet("s3://b/a.parquet", storage_options=s3_store.options())
+    with pytest.raises(dl.InputError, match="damaged"):
+        read(dataset, columns=["id"], options=ScanOptions(decodes_remote=True))
 
 
 def test_the_next_blocks_are_fetched_while_a_frame_is_in_use_but_no_more(s3_store, fetched, rows):

@@ -1,7 +1,7 @@
 """What a source of files asks of the readers of CSV, NDJSON and Parquet."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 import polars as pl
@@ -35,7 +35,7 @@ class ReadRequest:
     folder_keys: Collection[str] = ()  # The columns that some files hold, and that folders name too.
     reads_folders: bool = False  # Then even a folder above the input overrules a footer's note of its key.
     has_function: bool = False  # In the predicate.
-    conflicts: Collection[str] = ()  # The columns whose types differ between the sampled files.
+    conflicts: Mapping[str, str] = field(default_factory=dict)  # How the sampled files differ in types.
 
     @property
     def used(self) -> Sequence[str] | None:

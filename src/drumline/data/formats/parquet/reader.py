@@ -430,6 +430,8 @@ class _Reader:
         is_stated, is_disputed = name not in self._request.guessed, name in self._request.conflicts
         if (converted := convert(column, dtype, is_stated, is_disputed)) is not None:
             return converted
+        if is_disputed:
+            raise InputError(f"{file.path} cannot be read with the others. {self._request.conflicts[name]}")
         if self._own_names(columns)[name] in columns.int96 and column.dtype == in_microseconds(dtype):
             raise InputError(
                 f"{file.path}: the column {name!r} has times outside the years 1677 to 2262, which "

@@ -1,0 +1,101 @@
+"""A column that a query does not use stops nothing. One that it would have passed on is never lost."""
+
+import json
+
+import polars as pl
+import pytest
+
+import drumline as dl
+from drumline.data.logical.lowered import Read
+from drumline.data.logical.optimizer import optimize
+from drumline.data.logical.plan import walk
+from drumline.data.sources.source import ScanOptions
+from tests.data.reading import read, write
+
+c = pl.col
+NAMED = ScanOptions(names_columns=True)
+
+
+def days(folder, format, *rows, **options):
+    for day, row in enumerate(rows):
+        getattr(pl.DataFrame([row]), f"write_{format}")(folder / f"{day}.{format}")
+    return getattr(dl, f"read_{format}")(folder, **options)
+
+
+@pytest.mark.parametrize(
+    ("query", "names_columns"),
+    [
+        (lambda rows: rows, False),
+        (lambda rows: rows.drop("b").filter(c("a") > 0), False),
+        (lambda rows: rows.sort("b").rename({"a": "c"}), False),
+        (lambda rows: rows.with_columns(c("a").cum_sum().over("b")), False),
+        (lambda rows: rows.select(pl.exclude("b")), False),
+        (lambda rows: rows.unique().select("a"), False),
+        (lambda rows: rows.map_batches(lambda frame: frame).select("a"), False),
+        (lambda rows: dl.concat([rows, rows.drop("b")], how="diagonal"), False),
+        (lambda rows: rows.select("a", "b"), True),
+        (lambda rows: rows.drop("b").select(c("a").sum()), True),
+        (lambda rows: rows.group_by("a").len().map_batches(lambda frame: frame), True),
+    ],
+)
+def test_only_a_query_that_names_its_columns_ignores_others(query, names_columns):
+    plan = optimize(query(dl.from_polars(pl.DataFrame({"a": [1], "b": [2]}))).plan)
+    assert {node.names_columns for node in walk(plan) if isinstance(node, Read)} == {names_columns}
+
+
+@pytest.mark.parametrize("sampled", [1, None])
+@pytest.mark.parametrize("format", ["parquet", "csv", "ndjson"])
+@pytest.mark.parametrize("later", [{"b": "x"}, {}, {"b": 1, "c": 1}, {"c": 1}])
+def test_a_change_beside_the_used_column_stops_nothing(tmp_path, format, sampled, later):
+    rows = days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2} | later, infer_schema_files=sampled)
+    assert read(rows, columns=["a"], options=NAMED)["a"].to_list() == [1, 2]
+
+
+@pytest.mark.parametrize("sampled", [1, None])
+@pytest.mark.parametrize("format", ["parquet", "csv"])
+def test_a_used_column_must_be_in_every_file(tmp_path, format, sampled):
+    rows = days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2, "c": 1}, infer_schema_files=sampled)
+    with pytest.raises(dl.InputError, match="'b'"):
+        read(rows, columns=["b"], options=NAMED)
+
+
+@pytest.mark.parametrize("format", ["parquet", "ndjson"])
+def test_a_used_column_of_two_types_is_refused(tmp_path, format):
+    with pytest.raises(dl.InputError, match="'b' is String, but it is Int64"):
+        read(days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2, "b": "1"}), columns=["b"], options=NAMED)
+
+
+def test_columns_that_go_by_their_place_must_all_agree(tmp_path):
+    write(tmp_path / "0.csv", "1,2\n")
+    write(tmp_path / "1.csv", "0,1,2\n")
+    with pytest.raises(dl.InputError):
+        rows = dl.read_csv(tmp_path, has_header=False, infer_schema_files=1)
+        read(rows, columns=rows.columns[:1], options=NAMED)
+
+
+@pytest.mark.parametrize(("later", "key"), [({"b": {"x": 1}}, "'b'"), ({"a": {"x": 1, "y": 1}}, "'a.y'")])
+def test_a_new_key_within_a_used_one_or_in_its_place_is_refused(tmp_path, later, key):
+    rows = days(tmp_path, "ndjson", {"a": {"x": 1}}, later, infer_schema_files=1)
+    with pytest.raises(dl.InputError, match=key):
+        read(rows, columns=["a"], options=NAMED)
+
+
+def test_a_further_field_is_left_out_only_on_request(tmp_path):
+    rows = {"a": [{"x": 1}]}, {"a": [{"y": "", "x": 2}]}
+    with pytest.raises(dl.InputError, match="do not fit"):
+        read(days(tmp_path, "parquet", *rows, infer_schema_files=1))
+    lenient = dl.read_parquet(tmp_path, infer_schema_files=1, extra_columns="ignore")
+    assert read(lenient)["a"].to_list() == [[{"x": 1}], [{"x": 2}]]
+
+
+def test_an_unused_key_is_not_parsed(tmp_path, monkeypatch):
+    rows, scan, parsed = days(tmp_path, "ndjson", {"a": 1, "b": {"x": 1}}), pl.scan_ndjson, set()
+    monkeypatch.setattr(pl, "scan_ndjson", lambda *a, **k: parsed.update(k["schema"]) or scan(*a, **k))
+    read(rows, columns=["a"], options=NAMED)
+    assert parsed == {"a"}
+
+
+def test_a_key_of_objects_and_lists_is_a_text(tmp_path):
+    path = write(tmp_path / "a.jsonl", '{"a": 1, "b": {"x": 2}}\n{"a": 2, "b": []}\n')
+    assert read(dl.read_ndjson(path, schema={"a": pl.Int64})).rows() == [(1,), (2,)]
+    assert list(map(json.loads, read(dl.read_ndjson(path))["b"])) == [{"x": 2}, []]
