@@ -62,6 +62,8 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [Preprocessing: where the time goes, and what moved it](preprocessing-speed.md)
 - [Operator speed](operator-speed.md)
+- [What a partition costs, and why Parquet was no faster than CSV](cost-of-a-partition.md)
+- [Reading only what a query uses, and reading it from S3](reading-what-is-used.md)
 - [TPC-H again: the costs that are not decoding](small-queries.md)
 - [From 11 core-seconds a GB towards 7](cores-for-a-gigabyte.md)
 - [Cliffs: skew, width and long chains](cliffs.md)

@@ -3,6 +3,7 @@
 import secrets
 import weakref
 from dataclasses import dataclass, replace
+from typing import NoReturn
 
 import polars as pl
 
@@ -29,6 +30,11 @@ class StoredResult:
     properties: Properties
     groupings: tuple[Grouping, ...]
     prefix: str
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a materialized dataset stays in its process, so use threads or write it out"
+        )
 
 
 class _Hold:

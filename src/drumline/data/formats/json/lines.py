@@ -236,12 +236,24 @@ def refuse_new_keys(data: bytes, row_type: pl.Struct, is_whole: bool = True) -> 
     for offset, row in decoded(data):
         row = row if is_whole else {field.name: row.get(field.name) for field in row_type.fields}
         if (key := _new_key(row, row_type)) is not None:
-            raise RecordError(
-                offset,
-                f"the key {key!r} was not in the rows that the columns were guessed from. Add it with "
-                "schema_overrides=, guess from more with infer_schema_length=None and infer_schema_files=, "
-                "or name the columns that you want in schema=.",
-            )
+            raise _on_new_key(offset, key)
+
+
+def refuse_keys_in_place_of(used: Collection[str], head: bytes, names: Collection[str]) -> None:
+    """If a file's first lines lack a column, a new key of theirs may be its new name."""
+    if any(f'"{name}"'.encode() not in head and not mentions(head, name) for name in used):
+        for offset, keys in _first_of_each_shape(head):
+            for key in (each for each in spelled_as(keys, names) if each not in names):
+                raise _on_new_key(offset, key)
+
+
+def _on_new_key(offset: int, key: str) -> RecordError:
+    return RecordError(
+        offset,
+        f"the key {key!r} was not in the rows that the columns were guessed from. Add it with "
+        "schema_overrides=, guess from more with infer_schema_length=None and infer_schema_files=, "
+        "or name the columns that you want in schema=.",
+    )
 
 
 def refuse_new_fields(data: bytes, frame: pl.DataFrame) -> None:

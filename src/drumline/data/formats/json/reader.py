@@ -139,6 +139,10 @@ class NdjsonFormat:
             head = head if lines.eol == b"\n" else head.replace(lines.eol, b"\n")
             spellings = tuple(json_lines.spellings_in(head, request.schema).items())
             keys = tuple(key for key in named if not json_lines.mentions(head, key))
+            if self.is_guessed and request.used:
+                own = [name for name in request.used if name not in keys]
+                with errors_from(text.offset):
+                    json_lines.refuse_keys_in_place_of(own, head, request.schema)
             origin = _Origin(spellings, folder_of(portion.file.path) if keys else "", keys)
             stop = text.enter(portion, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
@@ -167,9 +171,6 @@ class NdjsonFormat:
                 json_lines.refuse_other_spellings(data, request.schema, schema)
             if self.is_guessed:
                 json_lines.refuse_new_fields(data, frame)
-            if self.is_guessed and any(column.null_count() == frame.height for column in frame):
-                # A new key may be that column under another name.
-                json_lines.refuse_new_keys(data[: data.find(b"\n") + 1], pl.Struct(request.schema))
         suspects = {
             each.name: each.dtype
             for each in frame
