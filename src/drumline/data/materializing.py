@@ -32,9 +32,7 @@ class StoredResult:
     prefix: str
 
     def __reduce__(self) -> NoReturn:
-        raise TypeError(
-            "a materialized dataset stays in its process, so use threads or write it out"
-        )
+        raise TypeError("a materialized dataset stays in its process, so use threads or write it out")
 
 
 class _Hold:

@@ -4,7 +4,13 @@ import enum
 from typing import Any
 
 # By class. Each follows from the reader's stated options or from its files, which count already.
-_ADDED = {"HeaderOptions": ("wanted",), "ParquetFormat": ("has_keys",)}
+_ADDED = {
+    "HeaderOptions": ("wanted",),
+    "ParquetFormat": ("has_keys",),
+    "FileSource": ("_conflicts",),
+    "ColumnRules": ("is_by_name",),
+    "CsvColumnRules": ("is_by_name",),
+}
 
 
 class _Version(enum.Enum):
