@@ -4,6 +4,7 @@ import gzip
 import os
 import threading
 from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 
 import duckdb
@@ -17,8 +18,10 @@ from drumline.data.files import read_ahead
 from drumline.data.files.read_ahead import ReadAhead
 from drumline.data.files.s3 import S3Storage
 from drumline.data.formats.parquet import arrow
+from drumline.data.formats.parquet.footer import Footer
 from drumline.data.operators.write_watch import WriteWatch
 from drumline.data.sources.source import PLAIN_SCAN, ScanOptions, Tally
+from drumline.places.storage import File
 from tests.data.reading import read
 from tests.support.waiting import wait_for
 
@@ -173,3 +176,15 @@ def test_reading_a_file_ahead_is_not_taken_for_a_functions_write(tmp_path):
     (path := tmp_path / "cold").write_bytes(bytes(2**20))
     list((watch := WriteWatch()).watching(frames()))
     assert not watch.has_written
+
+
+def test_a_copy_of_row_groups_is_not_taken_for_a_functions_write(tmp_path):
+    def frames():
+        with path.open("rb") as stream, Footer(file, stream).sparse_copy(stream, [(0, file.size)]) as copy:
+            copies.append(Path(copy).read_bytes())
+            yield None
+
+    pl.DataFrame({"a": [1]}).write_parquet(path := tmp_path / "a")
+    file, copies = File(str(path), path.stat().st_size, 0), []
+    list((watch := WriteWatch()).watching(frames()))
+    assert copies == [path.read_bytes()] and not watch.has_written

@@ -3,6 +3,7 @@
 import copy
 import io
 import json
+import mmap
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property, lru_cache
@@ -28,7 +29,6 @@ POLARS_ERRORS = (pl.exceptions.PolarsError, pl.exceptions.PanicException)
 
 _MAGIC = b"PAR1"
 _TAIL_BYTES = 64 << 10  # Holds most footers whole, which saves a request.
-_COPIED_BYTES = 1 << 20
 _SCHEMAS_KEPT = 8  # A query's tables take turns.
 _HINT = b"ARROW:schema"  # The key under which writers note the types that Parquet itself lacks.
 _TICKS_PER_S = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
@@ -131,16 +131,17 @@ class Footer:
     def sparse_copy(self, stream: io.BufferedIOBase, ranges: Iterable[tuple[int, int]]) -> Iterator[str]:
         """The path of a file that has only the footer and these ranges, each in its place.
 
-        Polars must read it plain, so it is in memory.
+        Polars must read it plain, so it is in memory. A `write` would be taken for one of a user's function.
         """
-        with open(linux.memfd_create("row-groups"), "wb") as file:
-            file.seek(self.file.size - len(ending := _as_file(self._footer)[len(_MAGIC) :]))
-            file.write(ending)
-            for start, stop in sorted(ranges):
-                file.seek(stream.seek(start))
-                for at in range(start, stop, _COPIED_BYTES):
-                    file.write(stream.read(min(_COPIED_BYTES, stop - at)))
-            file.flush()
+        with open(linux.memfd_create("row-groups"), "r+b") as file:
+            file.truncate(self.file.size)
+            with mmap.mmap(file.fileno(), 0) as memory:
+                ending = _as_file(self._footer)[len(_MAGIC) :]
+                memory[-len(ending) :] = ending
+                for start, stop in sorted(ranges):
+                    stream.seek(start)
+                    with memoryview(memory) as whole, whole[start:stop] as part:
+                        stream.readinto(part)
             yield f"/proc/self/fd/{file.fileno()}"
 
     def metadata_for(self, group: int, columns: Iterable[str]) -> Any:
