@@ -123,6 +123,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [Placing a gang by measurement](placement.md)
 - [Moving a gang off a slow machine](moving.md)
+- [The gang finds its own shape](shape.md)
 - [Second copies of a node's ranks](copies.md)
 - [Copies that lag](lagging-copies.md)
 - [Spare hubs go, and replicas stay](spare-hubs-and-replicas.md)

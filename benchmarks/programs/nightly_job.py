@@ -191,6 +191,10 @@ def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.tr
     return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
 
 
+def slots_of(text: str) -> int | tuple[int, ...]:
+    return tuple(map(int, text.split("-"))) if "-" in text else int(text)
+
+
 def figures_of(result: dl.Result, epochs: int) -> dict:
     ranks, last = result.values, result.values[0]["epochs"][epochs - 1]
     figures = {"started_at": STARTED, "ended_at": time.time()}
@@ -235,7 +239,7 @@ def main() -> None:
         "--scatter", dest="shuffle", action="store_const", const=True, default="blocks", help="shuffle=True"
     )
     parser.add_argument("--replicas", type=int, default=1)
-    parser.add_argument("--slots", type=int, default=1, help="for each worker")
+    parser.add_argument("--slots", type=slots_of, default=1, help="for each worker, or a range such as 1-8")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
     parser.add_argument("--logs", help="read the logs or their copies from this folder, as on s3://")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")

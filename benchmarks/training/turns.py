@@ -30,7 +30,7 @@ sys.path[:0] = [str(NIGHTLY), str(PROGRAMS)]
 class Design:
     workers: int = 256
     pieces: int = 0  # Whether it calls `map_reduce`.
-    slots: int = 1  # For each worker.
+    slots: int | tuple[int, ...] = 1  # For each worker, or a range such as 1-8.
     replicas: int = 1
     min_workers: int = 0  # For a cluster with fewer slots than workers.
     rows: int = 0  # Whether it trains on the logs. If not, a row is one byte, and the inputs are constant.
@@ -38,12 +38,15 @@ class Design:
     step_rows: int = 524_288
     steps: int = 400
     warm: int = 60  # Steps that are not timed.
+    night: int = 0  # Whether it plans 3 million steps, and so can afford tries. It still ends after `steps`.
     series: int = 0  # Whether it also gives each second's mean and longest step, to show a fault's course.
 
     @classmethod
     def parse(cls, text: str) -> "Design":
+        from nightly_job import slots_of
+
         settings = (setting.partition("=") for setting in text.split(","))
-        return cls(**{name: int(value or 1) for name, _, value in settings})
+        return cls(**{name: slots_of(value or "1") for name, _, value in settings})
 
 
 def fit(gang: dl.Gang, design: Design) -> dict:
@@ -62,7 +65,7 @@ def fit(gang: dl.Gang, design: Design) -> dict:
         return padded if design.floats else sums
 
     ends, summed, seen = np.zeros(design.steps), 0, 0
-    for epoch in gang.epochs(10**6 if design.rows else 1):
+    for epoch in gang.epochs(10**6 if design.rows else 3_000_000 * design.night // design.steps or 1):
         for batch in epoch.batches(size):
             sums = gang.map_reduce(backward, batch) if design.pieces else gang.all_reduce(backward(batch))
             model.update(sums := sums[: len(model.sums)])

@@ -4,12 +4,14 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from drumline.errors import GangFailedError
+from drumline.protocol.move_messages import Offer
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
 from drumline.training.driver.replicas import messages as m
 from drumline.training.driver.replicas.snapshots import RankSnapshots
 from drumline.training.driver.replicas.state import ReplicasState
+from drumline.training.driver.shape.policy import Outlook
 from drumline.training.repeats import Judge
 from tests.simulation.world import World, require
 
@@ -136,7 +138,7 @@ class Copies:
             self.world.after(TROUBLE_AT_S, self.deliver, m.Leave(f"n{self.victim}", "it is drained"))
         while self.world.now < RUN_S and not self.end:
             self.world.run_until(self.world.now + m.TICK_S)
-            self.deliver(m.Ticked())
+            self.deliver(m.Ticked(self.outlook()))
             limit_s = LONGEST_PAUSE_S + 4 * (self.struck_at is not None)
             if self.fault == "paused" and len(self.able_teams()) < self.size:  # It has to be waited for.
                 self.excused_at = self.world.now
@@ -157,6 +159,12 @@ class Copies:
         require(behind < 10, "checkpoint progress", f"{behind} snapshots were never passed on")
 
     # The model.
+
+    def outlook(self):
+        """The teams' nodes, and eight spare ones."""
+        nodes = [*(team.leader.node for team in self.machine.teams), *(f"spare{n}" for n in range(99, 107))]
+        offers = {node: Offer(node, node, 1) for node in nodes}
+        return Outlook(self.world.now, len(self.results), max(self.answered_at[-1:] or [0]), offers)
 
     def able_teams(self):
         kept = (crew for crew in self.crews.values() if crew.id not in self.dropped)
@@ -271,8 +279,8 @@ class Copies:
     def perform(self, instruction):
         crew = self.crews.get(getattr(instruction, "replica", None))
         match instruction:
-            case m.Place(id, team, _):
-                self.place(id, team)
+            case m.Place(id, team, _, node):
+                self.place(id, team, node or f"spare{id}")
             case m.Start(id):
                 self.world.after(0.1, self.deliver, m.Started(id, f"relay {id}"))
             case m.Arrange(layout):
@@ -300,8 +308,8 @@ class Copies:
             case m.Escalate(cause):
                 self.escalate(cause)
 
-    def place(self, id, team):
-        self.crews[id] = crew = Crew(self, id, team, f"spare{id}")
+    def place(self, id, team, node):
+        self.crews[id] = crew = Crew(self, id, team, node)
         self.world.after(self.world.latency(), self.deliver, m.Placed(id, crew.node))
         if self.fault and self.struck_at is None and (team == self.victim or not self.has_replicas):
             self.world.after(self.random.uniform(0.3, 8 if self.has_replicas else 5), self.strike_once, crew)

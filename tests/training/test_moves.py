@@ -191,13 +191,22 @@ def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluste
     assert logs == [list(map(str, range(8000)))] * 2
 
 
-def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster):
+IN_HALVES = """
+from drumline.training.driver import generation
+from drumline.training.driver.replicas import performer
+generation.spans_machines, performer.spans_machines, performer.movable_size = [lambda *_: 1] * 3
+"""
+
+
+@pytest.mark.parametrize("in_halves", [False, True], ids=["by a restart", "in halves"])
+def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
     cluster = make_cluster(nodes=2, slots=2)
     program = (
         PROGRAM.replace("16_000", "160_000")
         .replace("workers=2", "workers=4")
         .replace("restarts=0", "restarts=1")
     )
+    program = IN_HALVES * in_halves + program
     job = cluster.start(program, "untimed", released := cluster.work / "released")
     cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
     for node in "n2", "n3":
@@ -214,5 +223,5 @@ def test_a_gang_starts_again_without_a_slow_node_whose_ranks_fit_on_no_one_other
         cluster.wait_for_status(has_left, "the gang to leave n1")
     released.touch()
     values, generations = json.loads(job.wait().stdout.splitlines()[-1])
-    assert generations == 2 and "because node n1 is slow" in job.stderr
+    assert generations == 2 - in_halves and "because node n1 is slow" in job.stderr
     assert values == json.loads(cluster.run(program, "untimed", released).stdout.splitlines()[-1])[0]

@@ -11,7 +11,7 @@ PROGRAM = """
 import json, os, sys, time
 import numpy as np
 import drumline as dl
-from drumline.training.driver.replicas import choosing, state
+from drumline.training.driver.replicas import state, timing
 
 def fit(gang):
     weights, own = np.zeros(width), np.zeros(3000)
@@ -42,7 +42,7 @@ if not os.path.exists(released):
             team.must_leave, team.cause, team.backoff.until_s = True, "it is restless", 0
         return handle(self, event)
 
-    state.ReplicasState.handle, choosing.NO_ROOM_WAIT_S = restless, 0.25
+    state.ReplicasState.handle, timing.NO_ROOM_WAIT_S = restless, 0.25
 result = dl.train(fit, dl.range(rows), validation=dl.range(8), workers=3, checkpoint_every=every or None)
 print(json.dumps([result.values, result.generations]))
 """

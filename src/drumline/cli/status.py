@@ -237,8 +237,8 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
         columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "rows/s", "left"]
         print_table([*columns, "saved", "metrics"], rows, "Gangs")
     for gang in gangs:
-        if gang.move:
-            print(f"Run {gang.name or gang.run} {gang.move}.")
+        for text in filter(None, (gang.shape, gang.move)):
+            print(f"Run {gang.name or gang.run} {text}.")
         if gang.silent_s:
             print(
                 f"Run {gang.name or gang.run} is silent for {duration(gang.silent_s)}: its figures are old."

@@ -357,6 +357,8 @@ class AdmitGang(Request[Placement], id=116):
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
     saved_step: int | None = None  # The newest that its driver knows of, which old records would lack.
     may_be_early: bool = False  # Its driver runs none of the user's code in an early one before `AwaitStart`.
+    # Nodes, the hubs' first, each with its ranks and the workers that it must have room for.
+    wish: list[tuple[str, int, int]] = []
 
 
 class AwaitStart(Request[None], id=191):

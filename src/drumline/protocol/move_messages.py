@@ -1,6 +1,6 @@
 """What a driver asks of the controller to give ranks a replica. Each request is safe to repeat."""
 
-from msgspec import field
+from msgspec import Struct, field
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, generation_topic
@@ -34,6 +34,8 @@ class LeaseReplica(Request[list[Lease]], id=306):
     ranks: tuple[int, ...]
     shunned: list[str]  # Nodes.
     in_place_of: int | None = None  # A spare replica, which ends and leaves its node to this one.
+    node: str | None = None  # This one or none.
+    may_share: bool = False  # Where no node has the room, some get leases without slots.
 
 
 class EndReplica(Request[None], id=307):
@@ -58,10 +60,31 @@ class NoteMove(Request[None], id=308):
 
 
 class CouldSpread(Request[bool], id=319):
-    """Whether a gang that shares slots, or has a slow node, would step faster if it started again now."""
+    """Whether a gang that shares slots would step faster if it started again now."""
 
     admission: AdmitGang  # Its `after` is the running generation.
-    slowness: dict[str, float] = {}  # Of the nodes that it would leave.
+
+
+class Offer(Struct, frozen=True, array_like=True):
+    node: str
+    host: str
+    slots: int  # With those that the gang has there.
+    slowness: float = 1  # By its samples, which count stolen time.
+    round_trip_s: float = 0  # To the gang's centre.
+
+
+class Survey(Request[list[Offer]], id=330):
+    """The sound nodes with its kind of processor that a running gang could use."""
+
+    admission: AdmitGang  # Its `after` is the running generation.
+
+
+class IdleSlots(Request[dict[str, int]], id=331):
+    """The run's share, on each of these nodes, of the slots that no gang, actor or other job has."""
+
+    caller: Caller
+    run: str
+    nodes: list[str]
 
 
 class SparesWanted(Request[None], id=309):

@@ -47,7 +47,7 @@ class YieldedError(GenerationLostError):
 
 
 class SpreadError(GenerationLostError):
-    """The gang has saved a checkpoint, and starts again on more slots."""
+    """The gang has saved a checkpoint, and starts again in another layout."""
 
 
 class AlreadyFinishedError(Exception):

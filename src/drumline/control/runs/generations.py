@@ -45,6 +45,7 @@ class GangRun:
     starts_after: float = 0.0  # Until then, members on a silent node may still wake.
     prepares_after: float = 0.0
     left: frozenset[str] = frozenset()  # The nodes of earlier generations, until a later one starts.
+    widens: bool = False  # Its ranks use their nodes' idle slots.
     is_displaced: bool = False  # A node that is stopping leaves it too little room, so its yield is a loss.
     abort_reason: str = "it was aborted while another controller led"
     resumed: str = field(init=False)  # The run whose checkpoint stands until its own first commit is durable.

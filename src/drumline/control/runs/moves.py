@@ -4,8 +4,6 @@ from collections import Counter
 from collections.abc import Sequence
 from statistics import median
 
-from msgspec.structs import replace
-
 from drumline.control.machine.state import ClusterState
 from drumline.control.runs.generations import GangRun
 from drumline.control.scheduling.placement import crowding, left_out
@@ -17,10 +15,13 @@ from drumline.protocol.move_messages import (
     TOO_FEW_SLOTS,
     CouldSpread,
     EndReplica,
+    IdleSlots,
     LeaseReplica,
     MoveRefusedError,
     NoteMove,
+    Offer,
     SparesWanted,
+    Survey,
 )
 from drumline.protocol.types import Lease
 
@@ -50,8 +51,8 @@ class Moves:
             raise MoveRefusedError(f"generation {admission.after} is over")
         if not (leases := [held.lease for held in gang.leases_of(replica)]):
             machine = self._choose(gang, request)
-            shape = machine.info.id, gang.record.slots_per_worker
             for rank in request.ranks:
+                shape = machine.info.id, (each := gang.record.slots_per_worker) * (machine.firm >= each)
                 id = self._table.new_lease_id()
                 leases.append(
                     Lease(id, admission.caller, admission.run, *shape, "gang", admission.after, rank, replica)
@@ -76,12 +77,6 @@ class Moves:
         now = crowding(
             Counter(held.machine for held in members), Counter(h.machine for h in members if h.slots)
         )
-        if request.slowness:
-            now *= max(request.slowness.values())
-            kinds = self._membership.measurements.processors
-            own = {kinds[held.lease.node] for held in members}  # Others may round differently.
-            barred = [*request.slowness, *(node for node, kind in kinds.items() if kind not in own)]
-            admission = replace(admission, unreachable=[*admission.unreachable, *admission.avoid, *barred])
         ticket = self._generations.ticket_for(gang, admission, (record.fewest or record.size, record.size))
 
         def crowding_if(freed: Counter[Machine]) -> float:
@@ -89,11 +84,38 @@ class Moves:
 
         to_beat = now / WORTH_SPREADING
         gains = (as_it_is := crowding_if(Counter())) < to_beat
-        if request.slowness:
-            return gains
         if self._preemption.make_room_to_spread(gang, crowding_if, min(to_beat, as_it_is)) or gains:
             self._queue.claim(record.id, ticket.priority)
         return gains
+
+    def survey(self, request: Survey) -> list[Offer]:
+        admission = request.admission
+        gang = self._runs.checked(admission.caller, admission.run)
+        if not (gang.is_live(admission.after) and gang.members):
+            return []
+        own, kinds = gang.slots_by_machine(), self._membership.measurements.processors
+        _, usable, centre = self._survey(gang, admission, 0, admission.crashing)
+        kind = self._membership.measurements.kind_of(held.lease.node for held in gang.members.values())
+        higher = self._pools.held_above(self._pools.priority_of(gang.record.job))
+        is_wanted = self._queue.could_use(self._table.firm)
+        offers = []
+        for node in usable:
+            machine = self._table.machines[node.id]
+            slots = own[machine] + max(machine.firm - higher[machine], 0) * (not is_wanted)
+            if slots and kinds[node.id] == kind and not self._membership.trouble(node.id):
+                offers.append(Offer(node.id, node.host, slots, node.slowness, node.round_trip_s(centre)))
+        return offers
+
+    def idle_slots(self, request: IdleSlots) -> dict[str, int]:
+        """Its own job's tasks do not count, since they make its rows."""
+        self._runs.checked(request.caller, request.run).widens, idle = True, {}
+        for machine in filter(None, map(self._table.machines.get, request.nodes)):
+            leases = [held.lease for held in machine.leases.values() if held.occupied]
+            tasks = sum(e.slots for e in leases if e.kind == "batch" and e.caller.job != request.caller.job)
+            runs = {each.pool for each in leases if each.kind == "gang"} | {request.run}
+            sharers = sum(run in self._runs.all and self._runs.all[run].widens for run in runs)
+            idle[machine.info.id] = max(machine.firm - tasks, 0) // sharers
+        return idle
 
     def note(self, request: NoteMove) -> None:
         self._runs.checked(request.caller, request.run)
@@ -128,26 +150,28 @@ class Moves:
 
     def _choose(self, gang: GangRun, request: LeaseReplica) -> Machine:
         """The node on which a turn is predicted to be shortest, if possible on a host of its own."""
-        admission, each = request.admission, gang.record.slots_per_worker
+        admission, ranks = request.admission, len(request.ranks)
         if request.in_place_of is not None:
             if not (earlier := gang.leases_of(request.in_place_of)):
                 raise MoveRefusedError("the new members were lost")
             for held in earlier:
                 self._generations.end_lease(gang, held, "a second try takes its place")
-            if gang.record.live and earlier[0].machine.firm >= each * len(request.ranks):
+            if gang.record.live and earlier[0].machine.firm >= sum(held.slots for held in earlier):
                 return earlier[0].machine
             raise MoveRefusedError("the new members were lost")
         if self._queue.could_use(self._table.firm):
             raise MoveRefusedError(WANTED)
-        own, usable, centre = self._survey(gang, admission, len(request.ranks), request.shunned)
+        may_share = request.may_share and not gang.record.memory
+        own, usable, centre = self._survey(gang, admission, 0 if may_share else ranks, request.shunned)
+        usable = [node for node in usable if request.node in (None, node.id)]
         twin = gang.members[request.ranks[0]].machine.info
         kind = self._membership.measurements.processors[twin.id]  # Others may round differently.
         if not (usable := [node for node in usable if node.id != twin.id and node.processor == kind]):
             raise MoveRefusedError(TOO_FEW_SLOTS)
 
-        def preference(node: Candidate) -> tuple[bool, bool, float]:
-            turn_s = node.work_s(TYPICAL_LOAD, len(request.ranks)) + node.round_trip_s(centre)
-            return node.host == twin.host, node in own, turn_s
+        def preference(node: Candidate) -> tuple[int, bool, bool, float]:
+            turn_s = node.work_s(TYPICAL_LOAD, ranks) + node.round_trip_s(centre)
+            return -min(node.room, ranks), node.host == twin.host, node in own, turn_s
 
         return self._table.machines[min(usable, key=preference).id]
 

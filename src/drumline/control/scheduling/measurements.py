@@ -125,7 +125,11 @@ class Measurements:
     ) -> list[Candidate]:
         """Describe nodes that have so many slots to give. What is not measured yet is taken to be usual."""
         # Times jump as a core's hyperthread is used or not, so take the mean, without the worst sample.
-        work_s = {host: fmean(sorted(samples)[:-1] or samples) for host, samples in self._work_s.items()}
+        # A host steals time in spells, so two bad samples in a row count at once.
+        work_s = {
+            host: max(fmean(sorted(samples)[:-1] or samples), min(list(samples)[-2:]))
+            for host, samples in self._work_s.items()
+        }
         usual_work_s = median(work_s.values() or [1])
         trips = {name: site.round_trips_s() for name, site in self._sites.items()}
         usual_trips = {

@@ -39,6 +39,7 @@ class GangNeeds:
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
     fewest: int | None = None  # If set, the ranks may share the room of so many.
     crashing: Collection[str] = ()  # This job's members keep dying on them. They count as troubled.
+    wish: Sequence[tuple[str, int, int]] = ()  # As in `AdmitGang`.
 
 
 class _Option(NamedTuple):
@@ -58,6 +59,8 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     sound = [node for node in reachable if node.id not in troubled]
     own_kind = [node for node in reachable if node.processor == needs.processor]
     best = [node for node in sound if node.processor == needs.processor]
+    if wished := _as_wished(needs, best):
+        return _by_branch(wished)
     fewest = needs.fewest or needs.workers
     first = sound if _room(best) >= needs.workers else []
     # A gang that needs shunned nodes anyway still keeps off the troubled ones, if it can.
@@ -78,6 +81,21 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
             limit_s = TIE * min(option.step_s for option in options)
             return _by_rank(min((option for option in options if option.step_s <= limit_s), key=_preference))
     return []
+
+
+def _as_wished(needs: GangNeeds, nodes: Sequence[Candidate]) -> dict[Candidate, int]:
+    """The fastest other node stands in for one that cannot serve. Empty if none can."""
+    named, members = {id: room for id, _, room in needs.wish}, {}
+    by_id = {node.id: node for node in nodes if node.room >= named.get(node.id, 0)}
+    others = sorted((node for node in nodes if node.id not in named), key=lambda node: node.slowness)
+    for id, ranks, _ in needs.wish:
+        stand_ins = (node for node in others if node.room >= ranks and node not in members)
+        if node := by_id.get(id) or next(stand_ins, None):
+            members[node] = ranks
+    room = sum(min(ranks, node.room) for node, ranks in members.items())
+    return (
+        members if sum(members.values()) == needs.workers and room >= (needs.fewest or needs.workers) else {}
+    )
 
 
 def crowding(ranks: Mapping[T, int], room: Mapping[T, int]) -> float:
@@ -189,9 +207,17 @@ def _fill(needs: GangNeeds, nodes: Sequence[Candidate], team: int, landmark: str
 
 
 def _by_rank(option: _Option) -> list[Candidate]:
-    """Give each node whole branches of the tree of sums, to add up by itself. Central nodes come first."""
-    order = sorted(option.members, key=lambda node: (node.round_trip_s(option.landmark), node.host, node.id))
-    left = {node: option.members[node] for node in order}
+    """The lowest ranks' nodes get the hubs, so the central and fast ones come first."""
+
+    def order(node: Candidate) -> tuple[float, str, str]:
+        return node.round_trip_s(option.landmark) + TYPICAL_LOAD.compute_s * node.slowness, node.host, node.id
+
+    return _by_branch({node: option.members[node] for node in sorted(option.members, key=order)})
+
+
+def _by_branch(members: Mapping[Candidate, int]) -> list[Candidate]:
+    """Give each node whole branches of the tree of sums, to add up by itself."""
+    left = dict(members)
 
     def assign(tree: Tree) -> list[Candidate]:
         size = len(ranks_in(tree))
@@ -201,4 +227,4 @@ def _by_rank(option: _Option) -> list[Candidate]:
         assert not isinstance(tree, int)
         return assign(tree[0]) + assign(tree[1])
 
-    return assign(sum_tree(option.members.total()))
+    return assign(sum_tree(sum(members.values())))

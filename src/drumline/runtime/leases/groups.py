@@ -5,7 +5,7 @@ import contextlib
 import sys
 import time
 import traceback
-from collections.abc import Collection
+from collections.abc import Sequence
 from types import FrameType
 from typing import Self
 
@@ -77,8 +77,8 @@ async def admit(
     has_yielded: bool = False,
     replicas: int = 1,
     saved_step: int | None = None,
-    avoid: Collection[str] = (),
     may_be_early: bool = False,
+    wish: Sequence[tuple[str, int, int]] = (),
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever what it has said changes."""
     changed = asyncio.Event()
@@ -89,7 +89,7 @@ async def admit(
             changed.clear()
             request = replace(
                 admission(session, run, after, timeout_s, lent),
-                avoid=sorted({*session.health.avoided, *avoid}),
+                wish=list(wish),
                 sizes=sizes,
                 has_yielded=has_yielded,
                 replicas=replicas,

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import os
 import time
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -34,7 +33,7 @@ from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.group import Peer
 from drumline.training.collectives.relay.layout import spans_machines
 from drumline.training.driver import generation_state as state
-from drumline.training.driver.replicas.messages import Closing, SlotsWanted, SpreadOut
+from drumline.training.driver.replicas.messages import Closing, SlotsWanted
 from drumline.training.driver.replicas.performer import Replicas
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
@@ -108,9 +107,7 @@ class Generation:
             self.tasks.spawn(self._tick())
             if self._is_early:
                 self.tasks.spawn(self._await_start())
-            if not all(lease.slots for lease in self._leases):
-                spread = partial(self._yielding.want_end, SpreadError("its ranks spread out over more slots"))
-                self.tasks.spawn(self._owner.spreading.watch(self._run, self.number, spread))
+            self.tasks.spawn(self._replicas.steering.steer(self._replicas.ranks_by_node, self._reshape))
             with self._session.drains.moving(self._vacate):
                 return await self._outcome
         except GenerationLostError:
@@ -143,11 +140,6 @@ class Generation:
         """Another replica leads this rank. The saver and the state share the list of nodes."""
         member = self._progress.members[rank]
         self._nodes[rank], member.node, member.pid = node, node, pid
-
-    def spread_out(self, slow: SpreadOut) -> None:
-        end = partial(self._yielding.want_end, SpreadError(f"it leaves a node, because {slow.cause}"))
-        if self._owner.restarts.limit:
-            self.tasks.spawn(self._owner.spreading.leave(self._run, self.number, slow, end))
 
     def save(self, taken: SnapshotTaken) -> None:
         try:
@@ -189,6 +181,9 @@ class Generation:
         if not self._session.drains.nodes.isdisjoint(self._nodes):
             self._yielding.order_checkpoint()
 
+    def _reshape(self, why: str) -> None:
+        self._yielding.want_end(SpreadError(why))
+
     def _is_checkable(self) -> bool:
         return not self._spec.deterministic or self._check.has_record_after(self._progress.saved_step or 0)
 
@@ -223,6 +218,7 @@ class Generation:
         )
 
     async def _launch(self, peers: list[Peer]) -> None:
+        peers = self._replicas.in_teams(peers)
         self._replicas.begin(self._members, peers, [each.pid for each in self._progress.members])
         relays: dict[int, str] | None = {}
         if spans_machines(peers) or self._owner.spec.replicas > 1:
@@ -272,6 +268,10 @@ class Generation:
                 return None
             case messages.AwaitSaveOrder():
                 return self.tasks.spawn(self._yielding.await_order())
+            case messages.AwaitSlots(sender, slots):
+                return self.tasks.spawn(
+                    self._replicas.steering.await_width(self._replicas.node_of(sender), slots)
+                )
             case GenerationAborted():
                 self._replicas.handle(Closing())
             case messages.AwaitRollCall():

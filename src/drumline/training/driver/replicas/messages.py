@@ -5,6 +5,7 @@ from msgspec import Struct
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.driver import generation_state
+from drumline.training.driver.shape.policy import Outlook
 from drumline.training.relay_messages import Command
 from drumline.training.repeats import Digests
 
@@ -16,12 +17,11 @@ class Event(Struct, frozen=True):
 
 
 class Ticked(Event, frozen=True):
-    left_s: float | None = None  # Of the run.
+    outlook: Outlook | None = None
     lacks_rows: bool = False
     rows_need_slots: bool = False  # Replicas would take those that are making the gang's rows.
     # The epochs after this one, for which a node can keep rows. None if rows are read once, and 0 until made.
     epochs_left: int | None = None
-    restart_s: float = 0  # What the last checkpoint and this generation's start took.
 
 
 class RelaysStarted(Event, frozen=True):
@@ -119,6 +119,8 @@ class Place(Instruction, frozen=True):
     replica: int
     team: int
     shunned: list[str]
+    node: str | None = None  # If the policy has chosen it.
+    may_share: bool = False
 
 
 class StartRelays(Instruction, frozen=True):
@@ -172,16 +174,6 @@ class Note(Instruction, frozen=True):
     kind: str
     text: str
     slowness: dict[str, float] = {}
-
-
-class SpreadOut(Instruction, frozen=True):
-    """No one node has room for this slow team. Start the gang again without its node, if it would fit."""
-
-    node: str
-    ranks: tuple[int, ...]
-    cause: str
-    slowness: float
-    turns_s: dict[str, float]  # Of this node, and of the others that are known to be no better.
 
 
 class Escalate(Instruction, frozen=True):

@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol
@@ -22,16 +21,24 @@ from drumline.runtime.tasks.remote import ActorClass
 from drumline.training import messages
 from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.connect import Peer
-from drumline.training.collectives.relay.layout import Layout, first_layout, teams_of
+from drumline.training.collectives.relay.layout import (
+    Layout,
+    first_layout,
+    in_teams_of,
+    spans_machines,
+    teams_of,
+)
 from drumline.training.driver import generation_state
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
 from drumline.training.driver.replicas import messages as m
-from drumline.training.driver.replicas.choosing import AMPLE_SLOTS
 from drumline.training.driver.replicas.fences import Fence
 from drumline.training.driver.replicas.snapshots import RankSnapshots
 from drumline.training.driver.replicas.state import ReplicasState
 from drumline.training.driver.replicas.teams import Stage
+from drumline.training.driver.replicas.timing import AMPLE_SLOTS
 from drumline.training.driver.run_state import RunState
+from drumline.training.driver.shape.forecast import movable_size
+from drumline.training.driver.shape.steering import Steering
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay, LeaseTerms, RelayLaunch, RelayOrder
@@ -60,7 +67,6 @@ class Host(Protocol):
     def launch_for(self, sender: Sender, peers: list[Peer], relay: str | None) -> Launch: ...
     def save(self, taken: SnapshotTaken) -> None: ...
     def move(self, rank: int, node: str, pid: int | None) -> None: ...
-    def spread_out(self, slow: m.SpreadOut) -> None: ...
 
 
 @dataclass(eq=False)
@@ -107,7 +113,7 @@ class Replicas:
         self._relays: asyncio.Future[dict[int, str]] = asyncio.get_running_loop().create_future()
         self._lifting: dict[tuple[int, ...], asyncio.Task[None]] = {}  # Each team's latest, by its ranks.
         self._is_lent = self._shows_trouble = False
-        self._began_at, self._start_s = time.monotonic(), 0.0  # Until its first step.
+        self.steering = Steering(run, leases)
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
 
@@ -115,23 +121,34 @@ class Replicas:
     def leaders(self) -> list[ActorHandle]:
         return [each for team in self._state.teams for each in self._crews[team.leader.id].members]
 
+    def ranks_by_node(self) -> Counter[str]:
+        """With those of replicas."""
+        nodes = [crew.node for crew in self._crews.values() for _ in crew.leases]
+        return Counter(nodes or [lease.node for lease in self._first_leases])
+
     def node_of(self, sender: Sender) -> str:
         return self._nodes[sender.replica] if sender.replica else self._first_leases[sender.rank].node
+
+    def in_teams(self, peers: list[Peer]) -> list[Peer]:
+        """One host's members rather keep their direct links through shared memory."""
+        ranks, each = Counter(peer.node for peer in peers), max(lease.slots for lease in self._first_leases)
+        spare = [node.slots // each for node in self._session.nodes.values() if node.id not in ranks]
+        shares = not all(lease.slots for lease in self._first_leases)  # They divide the memory by team.
+        size = movable_size(max(ranks.values()), len(peers), spare)
+        return in_teams_of(size, peers) if spans_machines(peers) and not shares else peers
 
     def begin(self, members: Sequence[ActorHandle], peers: list[Peer], pids: Sequence[int | None]) -> None:
         """The first members have all started."""
         self._peers, spec = peers, self._run.spec
         for id, ranks in enumerate(teams := teams_of(peers)):
-            crew = self._crews[id] = Crew(id, ranks, 0, peers[ranks[0]].node)
+            crew = self._crews[id] = Crew(id, ranks, 0, self._first_leases[ranks[0]].node)
             crew.leases = [self._first_leases[rank] for rank in ranks]
             crew.members, crew.pids = [members[rank] for rank in ranks], [pids[rank] for rank in ranks]
             self._team_of |= dict.fromkeys(ranks, id)
         unchecked = "with deterministic=False, the steps of new members cannot be checked"
-        placed = [(ranks, peers[ranks[0]].node) for ranks in teams]
+        placed = [(ranks, self._first_leases[ranks[0]].node) for ranks in teams]
         obstacle = None if spec.member.deterministic else unchecked
-        self._state = ReplicasState(placed, self._run.judge, spec.replicas > 1, obstacle)
-        for slow in self._run.spreading.slow_nodes():
-            self._state.pass_over(*slow)
+        self._state = ReplicasState(placed, self._run.judge, spec.replicas > 1, obstacle, self._run.policy)
         ticking = self._host.tasks.spawn(self._tick())
         ticking.add_done_callback(lambda _: self._session.health.gang_nodes.pop(self, None))
 
@@ -223,11 +240,13 @@ class Replicas:
 
     def on_progress(self, report: messages.MemberProgress) -> None:
         """A member's first report includes its set-up."""
-        self._start_s = self._start_s or time.monotonic() - self._began_at
         before, self._steps[report.sender] = self._steps.get(report.sender), report.step
-        if before is not None and (crew := self._crew_of(report.sender)):
+        crew = self._crew_of(report.sender)
+        steps = None if before is None else report.step - before
+        self.steering.on_progress(report, steps, crew is not None and self._leads(crew))
+        if steps is not None and crew:
             times = report.compute_s, report.data_s, report.queued_s
-            self.handle(m.Stepped(crew.id, report.step - before, *times))
+            self.handle(m.Stepped(crew.id, steps, *times))
 
     def handle(self, event: m.Event) -> None:
         instructions = self._state.handle(event)
@@ -241,9 +260,9 @@ class Replicas:
 
     def _perform(self, instruction: m.Instruction) -> None:
         match instruction:
-            case m.Place(id, team, shunned):
+            case m.Place(id, team):
                 crew = self._crews[id] = Crew(id, self._state.teams[team].ranks, id, is_guarded=True)
-                self._set_to(crew, self._place(crew, shunned))
+                self._set_to(crew, self._place(crew, instruction))
             case m.StartRelays():
                 self._host.tasks.spawn(self._switch_to_relays())
             case m.Start(id):
@@ -266,8 +285,6 @@ class Replicas:
                 self._drop(self._crews.pop(id), self._crews[leader], reason)
             case m.Note(kind, text, slowness):
                 self._note(kind, text, slowness)
-            case m.SpreadOut():
-                self._host.spread_out(instruction)
             case m.Escalate(event):
                 self._host.handle(event)
 
@@ -283,8 +300,7 @@ class Replicas:
                 epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
             # A member that waits for rows from a slow link is not slow itself.
             lacks_rows = self._is_lent or self._session.slow_links.is_timing
-            restart_s = self._run.pace.last_s + self._start_s
-            self.handle(m.Ticked(progress.left_s, lacks_rows, rows_need_slots, epochs_left, restart_s))
+            self.handle(m.Ticked(self.steering.outlook(), lacks_rows, rows_need_slots, epochs_left))
             seconds = (team.second for team in self._state.teams if team.second and team.second.node)
             self._run.recorder.slow_steps.is_moving = any(each.stage < Stage.COUNTING for each in seconds)
             if self._state.is_calm:
@@ -367,9 +383,10 @@ class Replicas:
         crew.work = self._host.tasks.spawn(work, is_awaited=True)
         crew.work.add_done_callback(on_done)
 
-    async def _place(self, crew: Crew, shunned: list[str], in_place_of: int | None = None) -> None:
+    async def _place(self, crew: Crew, place: m.Place, in_place_of: int | None = None) -> None:
         asked = admission(self._session, self._name, self._host.number, None, lent=False)
-        request = LeaseReplica(asked, crew.number, crew.ranks, shunned, in_place_of)
+        request = LeaseReplica(asked, crew.number, crew.ranks, place.shunned, in_place_of, place.node)
+        request.may_share = place.may_share
         crew.leases = await self._session.leader.call(request, LEADER_TIMEOUT_S)
         crew.node = self._nodes[crew.number] = crew.leases[0].node
         self._mute(crew, True)
@@ -396,7 +413,7 @@ class Replicas:
         self._run.inputs.drop_readers(first, crew.ranks)
         crew.answers.clear()
         crew.unrecorded.clear()
-        await self._place(crew, [], first)
+        await self._place(crew, m.Place(crew.id, self._team_of[crew.ranks[0]], []), first)
         for ended in ending:
             await ended
         crew.pids = [(await each)[1] for each in self._start_members(crew)]
@@ -549,7 +566,10 @@ class Replicas:
 
     def _note(self, kind: str, text: str, slowness: dict[str, float]) -> None:
         self._session.leader.notify(NoteMove(self._session.caller, self._name, kind, text, slowness))
-        self._run.progress.move, self._shows_trouble = text, kind in _OF_THE_MOMENT
+        if kind.startswith("shape"):
+            self._run.progress.shape = text
+        else:
+            self._run.progress.move, self._shows_trouble = text, kind in _OF_THE_MOMENT
         if kind in _PRINTED_ONCE:
             self._run.warn_once(kind, text)
 

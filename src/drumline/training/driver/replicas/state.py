@@ -3,7 +3,6 @@
 Events enter through `ReplicasState.handle`, which returns instructions for `performer.py`.
 """
 
-import math
 from collections.abc import Sequence
 from itertools import count
 
@@ -14,10 +13,13 @@ from drumline.training.collectives.relay.frames import CALLS_KEPT
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.collectives.relay.team_end import MOST_BACKLOG_BYTES
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
-from drumline.training.driver.replicas import choosing
 from drumline.training.driver.replicas import messages as m
-from drumline.training.driver.replicas.choosing import Backoff, Suspicion, Times
+from drumline.training.driver.replicas import timing
 from drumline.training.driver.replicas.teams import Replica, Stage, Team
+from drumline.training.driver.replicas.timing import Backoff, Times, in_ms
+from drumline.training.driver.shape import policy as p
+from drumline.training.driver.shape.forecast import Limits, Seat
+from drumline.training.driver.shape.spells import Spells
 from drumline.training.guard_orders import APPENDING
 from drumline.training.messages import MemberCutOff, Sender
 from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecided, some_of
@@ -26,6 +28,7 @@ LONGEST_TRIAL_S = 600.0
 CALM_S = 15.0
 # A missed result is a doubt at first. It is certain once a silent link would have been reported.
 STRANDED_S, SURELY_STRANDED_S = 1.0, 6.0
+SAME_STATE = "new members had the same state"
 WANTED = "another gang is waiting for the free slots"
 
 
@@ -42,9 +45,10 @@ class ReplicasState:
         judge: Judge,
         keeps_replicas: bool,
         obstacle: str | None = None,
+        policy: p.Policy | None = None,
     ) -> None:
         """`teams` has each one's ranks and node. With an `obstacle`, it only says why the gang stays."""
-        wait_s = choosing.FIRST_REPLICA_WAIT_S if keeps_replicas else choosing.FIRST_WAIT_S
+        wait_s = timing.FIRST_REPLICA_WAIT_S if keeps_replicas else timing.FIRST_WAIT_S
         self.teams = [
             Team(ranks, Replica(id, node, Stage.COUNTING, holds_appends=False), Backoff(wait_s))
             for id, (ranks, node) in enumerate(teams)
@@ -52,9 +56,8 @@ class ReplicasState:
         self.layout: Layout | None = None
         self._team_of = dict(enumerate(self.teams))  # By the id of each replica that has not been dropped.
         self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
-        self._ids, self._watch = count(len(teams)), choosing.Watch()
+        self._ids, self._policy = count(len(teams)), policy or p.Policy(Limits())
         self._shunned: dict[str, float] = {}  # Until when.
-        self._losing_turns_s: dict[str, float] = {}  # Of the nodes that are shunned for a lost race.
         self._now_s = self._no_room_until_s = self._waited_s = self._troubled_s = 0.0
         self._received = 0  # By the relay that is furthest ahead.
         self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
@@ -78,10 +81,6 @@ class ReplicasState:
         """For a relay, or for a second set of members."""
         return next(self._ids)
 
-    def pass_over(self, node: str, for_s: float, turn_s: float) -> None:
-        """An earlier generation found it slow."""
-        self._shunned[node], self._losing_turns_s[node] = self._now_s + for_s, turn_s
-
     def handle(self, event: m.Event) -> list[m.Instruction]:
         self._out, is_frequent = [], False
         match event:
@@ -97,7 +96,7 @@ class ReplicasState:
                 for team in self.teams:
                     team.must_leave &= team.leader.node != node
             case m.SlotsWanted():
-                self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
+                self._no_room_until_s = self._now_s + timing.NO_ROOM_WAIT_S
                 for team in self.teams:
                     if second := team.second:
                         is_ahead = (
@@ -156,35 +155,49 @@ class ReplicasState:
             team.waiting = None
             if team.second:
                 self._review(team, team.second, may_wait=not was_waiting)
-        if tick.lacks_rows or not self._has_stepped or any(team.waiting for team in self.teams):
-            return self._watch.clear()
-        suspects: dict[int, Suspicion] = {}
-        if not self._keeps_replicas:
-            self._watch.add(self._now_s, {team.leader.id: team.leader.times for team in self.teams})
-            suspects = self._watch.suspects(self.teams[0].leader.id if self._spans_machines else None)
-        if suspects or any(team.second or team.must_leave for team in self.teams):
+        if any(team.second or team.must_leave for team in self.teams):
             self._troubled_s = self._now_s
-        if self._is_ending or self._now_s < self._no_room_until_s:
+        are_timed = not (tick.lacks_rows or any(team.waiting for team in self.teams))
+        if self._is_ending or not self._has_stepped:
             return
-        free = [team for team in self.teams if not team.second and self._now_s >= team.backoff.until_s]
+        has_room = are_timed and self._now_s >= self._no_room_until_s
+        alone = [team for team in self.teams if has_room and not team.second]
+        free = [team for team in alone if self._now_s >= team.backoff.until_s]
         for team in free:
             if (self._keeps_replicas and not tick.rows_need_slots) or team.must_leave:
                 self._add(team)
-        most = max(int(len(self.teams) * choosing.SHARE_REPLACED_AT_ONCE), 1)
-        for id, suspicion in sorted(suspects.items(), key=lambda each: -each[1].share):
-            team, (_, takes_s, usual_s, *_) = self._team_of[id], suspicion
-            if team not in free or team.second or (suspicion.is_mild and tick.rows_need_slots):
-                continue
-            # A mild case may take an epoch, so a grave one does not wait for it.
-            tried = sum(bool(each.second) and (suspicion.is_mild or not each.is_mild) for each in self.teams)
-            if tried < most and choosing.would_pay(suspicion, tick.left_s, tick.epochs_left):
-                team.is_mild, team.takes_s = suspicion.is_mild, takes_s
-                team.is_worth_restart = choosing.restart_would_pay(suspicion, tick.left_s, tick.restart_s)
-                team.slowness = takes_s / usual_s if usual_s else 1
-                team.cause = (
-                    f"node {team.leader.node} is slow, with turns of {_ms(takes_s)} against {_ms(usual_s)}"
-                )
-                self._add(team, takes_s)
+        if tick.outlook and not self._keeps_replicas:
+            seen = p.Teams(
+                {index: team.leader.times for index, team in enumerate(self.teams)},
+                [self.teams.index(team) for team in free if not (team.second or team.must_leave)],
+                [team.is_mild for team in self.teams if team.second],
+                are_timed,
+                self._spans_machines,
+                tick.rows_need_slots,
+                [self.teams.index(team) for team in alone if team.is_mild and team not in free],
+            )
+            self._follow(tick.outlook, seen)
+
+    def _follow(self, outlook: p.Outlook, seen: p.Teams) -> None:
+        taken = {team.second.node for team in self.teams if team.second}
+        if shunned := taken.union(self._shunned_now()) - {team.leader.node for team in self.teams}:
+            offers = {node: offer for node, offer in outlook.offers.items() if node not in shunned}
+            outlook = outlook._replace(offers=offers)
+        seats = [Seat(team.leader.node, len(team.ranks)) for team in self.teams]
+        for order in self._policy.look(outlook, seats, seen):
+            match order:
+                case p.Replace(index, node, cause, slowness, is_mild):
+                    team, self._troubled_s = self.teams[index], self._now_s
+                    if team.is_mild and not is_mild:
+                        team.backoff = Backoff(team.backoff.first_s)
+                    team.cause, team.slowness, team.is_mild = cause, slowness, is_mild
+                    self._add(team, node) if node else self._stay(team, TOO_FEW_SLOTS)
+                case p.Check(cause):
+                    team = self.teams[0]
+                    team.cause, team.is_mild, team.is_checked_only = cause, True, True
+                    self._add(team)
+                case p.Tell(kind, text):
+                    self._out.append(m.Note(kind, text))
 
     def _leave(self, node: str, reason: str) -> None:
         """The controller places no replica on that node."""
@@ -195,20 +208,17 @@ class ReplicasState:
                 team.must_leave, team.cause, team.slowness, team.is_mild = True, reason, 1, False
                 team.refusal, team.backoff = "", Backoff(team.backoff.first_s)
 
-    def _add(self, team: Team, takes_s: float = 0) -> None:
+    def _add(self, team: Team, node: str | None = None) -> None:
         if self._obstacle:
             return self._stay(team, self._obstacle)
         team.second = replica = Replica(self.new_id(), since_s=self._now_s, heard_s=self._now_s)
         self._team_of[replica.id] = team
-        shunned = list(self._no_better_than(takes_s))
-        shunned += [each.leader.node for each in self.teams if each.second and each.cause]
-        self._out.append(m.Place(replica.id, self.teams.index(team), [] if team.must_leave else shunned))
+        left = [each.leader.node for each in self.teams if each.second and each.cause]
+        shunned = [] if team.must_leave or team.is_checked_only else [*self._shunned_now(), *left]
+        self._out.append(m.Place(replica.id, self.teams.index(team), shunned, node, team.is_checked_only))
 
-    def _no_better_than(self, takes_s: float) -> dict[str, float]:
-        """The nodes that a team with such turns passes over, with their own turns."""
-        shunned = (node for node, until in self._shunned.items() if until > self._now_s)
-        turns_s = {node: self._losing_turns_s.get(node, math.inf) for node in shunned}
-        return {node: turn_s for node, turn_s in turns_s.items() if choosing.FAR_SLOWER * turn_s >= takes_s}
+    def _shunned_now(self) -> list[str]:
+        return [node for node, until in self._shunned.items() if until > self._now_s]
 
     # A new replica's trial.
 
@@ -227,13 +237,7 @@ class ReplicasState:
             if other.is_mild and other.second and other.second.stage < Stage.RELIEVING:
                 self._drop(other, other.second, f"its new node is needed for {team}")
                 break
-        # Only the second time, since no race will show whether another node is faster.
-        if reason == team.refusal == TOO_FEW_SLOTS and team.is_worth_restart and not team.must_leave:
-            own = {each.leader.node for each in self.teams}
-            slow = {node: s for node, s in self._no_better_than(team.takes_s).items() if node not in own}
-            slow[team.leader.node] = team.takes_s
-            self._out.append(m.SpreadOut(team.leader.node, team.ranks, team.cause, team.slowness, slow))
-        self._no_room_until_s = self._now_s + choosing.NO_ROOM_WAIT_S
+        self._no_room_until_s = self._now_s + timing.NO_ROOM_WAIT_S
         self._drop(team, replica, reason)
 
     def _on_relays(self, layout: Layout | None) -> None:
@@ -244,7 +248,7 @@ class ReplicasState:
                     self._drop(team, team.second, self._obstacle)
             return
         self.layout, self._spans_machines = layout, not self._wants_relays
-        self._watch.clear()
+        self._policy.spells = Spells()  # Its times were of steps, and are now of calls.
         for team in self.teams:
             team.leader.address, team.leader.heard_s = layout.relays[team.leader.id].address, self._now_s
             if team.second and team.second.node:
@@ -280,7 +284,11 @@ class ReplicasState:
                     replica.first_try, replica.digests = replica.digests, None
                     text = f"replicates {team} again, to see whether {some_of(names)} differ every time"
                     self._out += m.Note("copy started", text), m.TryAgain(replica.id, self.new_id())
+                case _ if team.is_checked_only:
+                    self._policy.is_checked = True
+                    self._drop(team, replica, SAME_STATE)
                 case _:
+                    self._policy.is_checked |= team is self.teams[0]
                     self._enter(replica, Stage.CATCHING_UP)
                     team.refusal, team.unchecked_until_s = "", 0
                     self._measure(team)
@@ -427,7 +435,7 @@ class ReplicasState:
             self._drop(team, leader, f"node {leader.node} fell silent", is_shunned=True)
         elif seconds > LONGEST_TRIAL_S or (replica.progress.version >= 0 and self._is_silent(replica)):
             self._drop(team, replica, f"new members made no progress on node {replica.node}", is_shunned=True)
-        elif replica.stage is Stage.CATCHING_UP and seconds >= choosing.RACE_S and not replica.is_level:
+        elif replica.stage is Stage.CATCHING_UP and seconds >= timing.RACE_S and not replica.is_level:
             self._catch_up(team, replica, may_wait)
         elif replica.stage is Stage.RACING:
             self._judge_race(team, replica, seconds)
@@ -436,7 +444,7 @@ class ReplicasState:
 
     def _catch_up(self, team: Team, replica: Replica, may_wait: bool) -> None:
         old, new, lag_s = team.leader.recent, replica.recent, replica.lag_s(self._now_s)
-        if min(old.calls, new.calls) < choosing.FEWEST_CALLS:
+        if min(old.calls, new.calls) < timing.FEWEST_CALLS:
             return
         gained_per_s, step_s = (
             (new.calls - old.calls) / (self._now_s - replica.since_s),
@@ -444,13 +452,13 @@ class ReplicasState:
         )
         lacks_rows = self._lacks_rows(team, replica)
         is_urgent = team.must_leave or not (self._keeps_replicas or team.is_mild)
-        within_s = choosing.LONGEST_CATCHING_UP_S if is_urgent else choosing.LONGEST_UNHURRIED_S
-        is_near_pace = new.own <= choosing.NEAR_PACE * step_s and (team.must_leave or not lacks_rows)
-        is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - choosing.LEAST_GAIN) * old.own)
-        gains_alone = not is_urgent and new.own < choosing.GAINS_ALONE * step_s
-        is_far = replica.lacked_rows_at_s and lag_s > choosing.LONGEST_CATCHING_UP_S  # Too far to wait for.
+        within_s = timing.LONGEST_CATCHING_UP_S if is_urgent else timing.LONGEST_UNHURRIED_S
+        is_near_pace = new.own <= timing.NEAR_PACE * step_s and (team.must_leave or not lacks_rows)
+        is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - timing.LEAST_GAIN) * old.own)
+        gains_alone = not is_urgent and new.own < timing.GAINS_ALONE * step_s
+        is_far = replica.lacked_rows_at_s and lag_s > timing.LONGEST_CATCHING_UP_S  # Too far to wait for.
         # Its node keeps the rows that it reads, so following the gang is how it fetches them.
-        longest_s = choosing.LONGEST_FETCHING_LAG_S if self._keeps_rows else choosing.LONGEST_HEIRS_LAG_S
+        longest_s = timing.LONGEST_FETCHING_LAG_S if self._keeps_rows else timing.LONGEST_HEIRS_LAG_S
         if replica.is_waited_for and is_near_pace:
             team.waiting = team.leader if may_wait else None
         elif gained_per_s * within_s > replica.lag:
@@ -460,9 +468,7 @@ class ReplicasState:
         elif gained_per_s > 0 or ((lacks_rows or gains_alone) and lag_s < longest_s):
             replica.is_waited_for = False
             self._measure(team)
-        elif (
-            self._keeps_replicas and lag_s < longest_s and replica.keeps_pace(self._now_s, choosing.NEAR_PACE)
-        ):
+        elif self._keeps_replicas and lag_s < longest_s and replica.keeps_pace(self._now_s, timing.NEAR_PACE):
             replica.is_waited_for = False  # Its twin may be in a stretch of quicker calls.
             self._measure(team)
         else:
@@ -472,9 +478,7 @@ class ReplicasState:
         """Or did so lately that its times may still show it."""
         if replica.recent.lacks_rows_beside(team.leader.recent):
             replica.lacked_rows_at_s = self._now_s
-        return (
-            bool(replica.lacked_rows_at_s) and self._now_s - replica.lacked_rows_at_s <= 2 * choosing.RACE_S
-        )
+        return bool(replica.lacked_rows_at_s) and self._now_s - replica.lacked_rows_at_s <= 2 * timing.RACE_S
 
     def _step_s(self, replica: Replica, pacer: Times) -> float:
         """The gang's, in a replica's present measurement, without the waits for replicas."""
@@ -483,14 +487,14 @@ class ReplicasState:
 
     def _judge_race(self, team: Team, replica: Replica, seconds: float) -> None:
         if not (replica.is_warm or team.must_leave):
-            if seconds > m.TICK_S and replica.recent.calls >= choosing.FEWEST_CALLS:
+            if seconds > m.TICK_S and replica.recent.calls >= timing.FEWEST_CALLS:
                 replica.is_warm = True
                 self._measure(team)
             return
-        outcome = choosing.race(team.leader.recent, replica.recent, seconds, team is self.teams[0])
+        outcome = timing.race(team.leader.recent, replica.recent, seconds, team is self.teams[0])
         if team.must_leave or (outcome and outcome[0]):
             if outcome and not team.must_leave:
-                team.cause += f". They now take {_ms(outcome[2])}"
+                team.cause += f". They now take {in_ms(outcome[2])}"
             self._enter(replica, Stage.RELIEVING)
         elif outcome and self._keeps_rows and self._lacks_rows(team, replica):
             replica.is_warm = False
@@ -500,9 +504,9 @@ class ReplicasState:
             self._lose_race(team, replica, *outcome[1:])
 
     def _lose_race(self, team: Team, replica: Replica, old_s: float, new_s: float) -> None:
-        reason = f"a turn took {_ms(new_s)} on node {replica.node}, against {_ms(old_s)}"
-        self._drop(team, replica, reason, is_shunned=True)
-        self._losing_turns_s[replica.node] = new_s
+        reason = f"a turn took {in_ms(new_s)} on node {replica.node}, against {in_ms(old_s)}"
+        self._drop(team, replica, reason, is_shunned=self._keeps_replicas)
+        self._policy.on_race_lost(self.teams.index(team), replica.node, new_s / (old_s or new_s or 1))
 
     def _take_over(self, team: Team, replica: Replica) -> None:
         old = team.leader
@@ -527,10 +531,10 @@ class ReplicasState:
             is_ahead = twin.progress.delivered > replica.progress.delivered
             if self._is_silent(twin) or not (self._is_silent(replica) or (is_ahead and lag_s > m.TICK_S)):
                 continue
-            own, twins, longest_s = replica.recent, twin.recent, choosing.LONGEST_LAG_S
+            own, twins, longest_s = replica.recent, twin.recent, timing.LONGEST_LAG_S
             if own.lacks_rows_beside(twins):  # So would a new replica.
-                longest_s = choosing.LONGEST_HEIRS_LAG_S
-            elif own.calls > twins.calls / 2 and own.own <= choosing.NEAR_PACE * self._step_s(second, twins):
+                longest_s = timing.LONGEST_HEIRS_LAG_S
+            elif own.calls > twins.calls / 2 and own.own <= timing.NEAR_PACE * self._step_s(second, twins):
                 longest_s *= 2
             if self._is_silent(replica) or lag_s > longest_s:
                 self._drop(team, replica, f"node {replica.node} fell behind", is_shunned=True)
@@ -557,7 +561,7 @@ class ReplicasState:
         if replica is team.leader:
             if not (heir := team.second) or not heir.is_trusted or self._is_closing:
                 return False
-            if heir.lacked_rows_at_s and heir.lag_s(self._now_s) > choosing.LONGEST_HEIRS_LAG_S:
+            if heir.lacked_rows_at_s and heir.lag_s(self._now_s) > timing.LONGEST_HEIRS_LAG_S:
                 return False
             if heir.is_stranded(STRANDED_S) or heir.would_append:
                 return False
@@ -574,17 +578,16 @@ class ReplicasState:
             where = f"{team} from node {replica.node} to node {team.leader.node}"
             slowness = {replica.node: team.slowness} if team.slowness > 1 else {}
             self._out.append(m.Note("gang moved", f"moved {where}, because {team.cause}", slowness))
-            is_shunned, team.must_leave, team.cause = not team.must_leave, False, ""
+            team.must_leave, team.cause = False, ""
             team.backoff.begin(self._now_s)
         elif not self._is_ending:
             self._stay(team, reason, was_counted=replica.stage is Stage.COUNTING)
         if is_shunned:
-            for_s = choosing.SHUNNED_BY_REPLICAS_S if self._keeps_replicas else choosing.SHUNNED_S
+            for_s = timing.SHUNNED_BY_REPLICAS_S if self._keeps_replicas else timing.SHUNNED_S
             self._shunned[replica.node] = max(self._shunned.get(replica.node, 0), self._now_s + for_s)
-            self._losing_turns_s.pop(replica.node, None)
         if was_pair:
-            team.lost_replica, team.unchecked_until_s = True, self._now_s + choosing.LONGEST_UNCHECKED_S
-        team.second = team.waiting = None
+            team.lost_replica, team.unchecked_until_s = True, self._now_s + timing.LONGEST_UNCHECKED_S
+        team.second, team.waiting, team.is_checked_only = None, None, False
         del self._team_of[replica.id]
         self._arrange()  # First, so that no relay takes the replica's end for a loss.
         self._out.append(m.Drop(replica.id, team.leader.id, reason))
@@ -593,6 +596,12 @@ class ReplicasState:
         return True
 
     def _stay(self, team: Team, reason: str, was_counted: bool = False) -> None:
+        if team.is_checked_only:
+            if reason != SAME_STATE and not (team.must_leave or self._is_ending):
+                text = f"stays, although {team.cause}, since a restart could change its result: {reason}"
+                self._out.append(m.Note("shape kept", text))
+            team.cause, team.is_checked_only = team.cause * team.must_leave, False
+            return
         if was_counted:
             team.backoff = Backoff(team.backoff.first_s)
         team.backoff.begin(self._now_s)
@@ -620,7 +629,7 @@ class ReplicasState:
             )
 
     def _is_silent(self, replica: Replica) -> bool:
-        return self._now_s - replica.heard_s > choosing.SILENT_S
+        return self._now_s - replica.heard_s > timing.SILENT_S
 
     def _is_known(self, version: int) -> bool:
         """Whether every relay that has members at work has this layout, and its links."""
@@ -645,7 +654,3 @@ class ReplicasState:
         if (relays, hubs) != (old.relays, old.hubs):
             self.layout = Layout(old.teams, relays, hubs, old.version + 1, old.districts)
             self._out.append(m.Arrange(self.layout))
-
-
-def _ms(seconds: float) -> str:
-    return f"{seconds * 1e3:,.1f} ms"

@@ -6,8 +6,8 @@ from enum import IntEnum, auto
 
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Standing
-from drumline.training.driver.replicas.choosing import Backoff, Times
 from drumline.training.driver.replicas.messages import TICK_S
+from drumline.training.driver.replicas.timing import Backoff, Times
 from drumline.training.repeats import Digests
 
 
@@ -100,8 +100,7 @@ class Team:
     cause: str = ""  # Why the leader is to be replaced.
     slowness: float = 1
     is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
-    is_worth_restart: bool = False
-    takes_s: float = 0  # A turn, when it was last suspected.
+    is_checked_only: bool = False  # Its new replica ends once it has been compared.
     must_leave: bool = False
     refusal: str = ""  # Why its last new replica came to nothing.
     lost_replica: bool = False  # Two replicas have agreed before, so a new one that differs shows a fault.

@@ -1,0 +1,87 @@
+# The gang finds its own shape
+
+## The problem
+
+Steps are 98% of the night, and the user guessed the gang's width while Drumline guessed its machines. On 34 uneven machines, 64 workers took 41 to 55 ms a step on 32 of them, 26 to 35 on 16 and 19 to 40 on 8.
+On calmer fleets 32 had won. On 300 machines a gang lay on 109, and later [restarted itself three times for nothing](forty-terabytes.md). Then it [could not leave robbed machines](where-the-time-goes.md), beside 260 idle ones.
+
+The rules for suspects compared teams with fixed thresholds. They never left a node that was 1.5 times slower on one host, never moved a gang whose nodes were all slow, and could not change the count of machines.
+They are deleted. The [race of a replica](copies.md) stays, as one of three moves.
+
+## The design
+
+`training/driver/shape` has a forecast, a ledger of what has been learnt, and one policy without I/O.
+
+- **The forecast** splits each node's turn into work and distance, and predicts the step of any layout. An unknown node is taken to be like the gang's better third, scaled by its samples.
+- **A move is chosen on one span of seconds, and must also gain on the next.** Spans run from 1 to 64 s, and a smaller gain needs a longer one.
+- **A trial decides.** The forecast's error is kept for that count of machines, for 100 times the trial's cost. That is a factor and not a ban, so a machine that turns five times slower still gets through.
+
+### Spare slots are not leased
+
+| Design | Verdict |
+|---|---|
+| Wider leases, changed by a restart | A waiting job would wait for a checkpoint |
+| Spare leases beside the members' | They need revoking, a rule for a new leader, and an answer from the driver before the other job starts |
+| **No lease: the driver asks twice a second how many slots are idle** | Chosen. Another job gets them at once, since nobody holds them. The price is that helpers compete with it for up to a second, and that `status` shows those slots as free |
+
+### A restart needs a witness
+
+A restart by choice can end a run whose state does not come back, or change a total that no check sees. 0.7.0 took that risk to leave a slow node. As a default for every long run it is too large.
+So a replica of the first team must once have agreed with its twin. It may use leases without slots, so a full cluster is no obstacle.
+The price is that a gang which can have no replica, such as one with tables or one that appends to a log in each step, tries no layouts.
+
+### Teams in halves
+
+A team moves whole, and the relays' trees are fixed for a generation. To split one live would change every relay's tree between two calls, and we did not build that.
+Instead a generation starts with two teams on each machine if only halves would fit on the spare nodes. That doubles the partial sums. Its cost has not been measured on real machines.
+
+## The forecast against real steps
+
+A step waits for the last turn, so the longest mean turn says too little among many machines. We fit a norm of the mean turns to the measured step.
+On the trace of 31 machines in `night`, in spans of 500 steps, this is the slowest member's time as a share of that on all machines:
+
+| Machines | Really | By the norm | By the longest mean |
+|---|---|---|---|
+| Without the worst | 0.85 | 0.93 | 0.85 |
+| Without the worst four | 0.73 | 0.85 | 0.76 |
+| Any 16 | 0.91 | 0.90 | 1.00 |
+| The best 8 | 0.46 | 0.56 | 0.61 |
+
+**We had expected the norm to win every row.** It is too cautious about the worst machines, whose tails are longer as well as their means. It is kept, since only it sees why fewer machines are faster.
+
+## Replacing, on two real traces
+
+A gang of 16 machines was replayed on the members' own times from 29 and 31 machines, with a step of twice the last turn and 2 ms. A move took 4 s, fetched no rows and cost nothing.
+These are mean steps in ms, over four random starts. Each row changes one thing from the second.
+
+| | 300 machines, with spells of stolen time | `night` |
+|---|---|---|
+| The gang stays | 17.3 | 13.2 |
+| The policy, as first written | 15.9 | 11.4 |
+| Without samples of idle machines | 15.9 | 11.8 |
+| By the longest mean, and not the norm | 15.9 | 11.3 |
+| A third as long a wait for small gains, which is about what we kept | 15.7 | 11.0 |
+| Four times as many mild races at once | 16.0 | 11.3 |
+| If a move took 1 s | 15.2 | 11.4 |
+| The best fixed 16, by hindsight | 14.6 | 10.9 |
+
+So a warm standby would gain about 4% more under spells, and we did not build one.
+
+## What the simulator corrected
+
+`python -m tests.simulation.shapes` has a model of its own, with long tails, drift and Amdahl's law.
+
+| Guess | What happened | Now |
+|---|---|---|
+| The best forecast may be tried at once | A calm fleet went from 8 machines to 46, and stayed at 1.10 to 1.25 times the best | A try at most doubles the machines, and each machine costs the hubs time: 1.03 to 1.06, with the next row |
+| Helpers scale alike for all models | With dear helpers the gang never gathered | A trial of the width measures the power |
+| Layouts can wait until no replica races | On an uneven fleet one always did, and the first try came after 4 to 5 minutes | A move keeps the other teams' history, and does not hold up a layout |
+| A node that was slow can be tried again by a restart | On one host that cost 8 s at 2.5 times the step, again and again | A replica races there first |
+| One wait after each attempt will do | A team that had lost such races could not leave a node that then became five times slower | A grave case does not wait for a mild one |
+| A second of evidence is worth as much at any span | A hiccup of 0.6 s across two spells caused a race | The shortest span needs a quarter of the step |
+
+## Limits
+
+- A trial compares two stretches of time. A spell of stolen time in one can give the wrong verdict, which stands until the next look.
+- A new layout is timed while it still fetches its rows, which favours the old one.
+- The hubs are put on the best machines only when a generation starts.

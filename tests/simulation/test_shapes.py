@@ -1,0 +1,57 @@
+"""The policy for a gang's shape, on the model of uneven machines."""
+
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tests.simulation.shapes import SETTINGS, Night
+
+STILL = {"drift": 0, "uneven": 0}
+
+
+def night(name, seed=0, **changes):
+    return Night(replace(SETTINGS[name], **changes), seed)
+
+
+@pytest.mark.parametrize("name", ["calm", "uneven", "scattered", "light steps", "dear helpers"])
+def test_it_comes_near_the_best_fixed_shape_within_five_minutes(name):
+    gang = night(name, drift=0)
+    assert gang.present_s() > 1.1 * gang.best_fixed_s() or name == "dear helpers"
+    assert gang.run_until(300).present_s() < 1.15 * gang.best_fixed_s()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_on_one_host_it_is_near_the_best_a_minute_after_each_fivefold_change(seed):
+    gang = night("one host", seed, drift=0)
+    for slow in [0, 1], [2, 3, 4], [0, 1, 3, 5], [4, 5]:
+        gang.slowness = np.array([5.0 if node in slow else 1 for node in range(6)])
+        start_s = gang.run_until(gang.now_s + 60).now_s
+        usual_s = np.median(gang.run_until(start_s + 15).steps_s[start_s:])  # A later try may fall in them.
+        assert usual_s < 1.15 * gang.best_fixed_s(), slow
+
+
+def test_tries_become_rare_and_cost_under_a_fiftieth_of_the_run():
+    gang = night("calm", nodes=8, workers=8, first_nodes=2, run_s=7200, restart_s=3, **STILL).run_until(7200)
+    assert gang.mean_step_s() < 1.02 * gang.present_s()
+    restarts = Counter(at_s // 1800 for at_s, _ in gang.restarts)
+    assert restarts[0] and restarts[2] + restarts[3] <= 4
+
+
+def test_a_short_run_cannot_afford_a_restart():
+    assert not night("light steps", run_s=600).run_until(590).restarts
+
+
+def test_it_stops_moving_ranks_whose_own_code_is_slow():
+    gang = night("calm", nodes=8, workers=4, first_nodes=4, most=1, own_code=3, **STILL).run_until(1800)
+    restarts, races = len(gang.restarts), gang.races
+    gang.run_until(3600)
+    assert len(gang.restarts) - restarts <= 2 and gang.races - races <= 8
+
+
+def test_a_slower_machine_gets_fewer_ranks_and_no_hub():
+    gang = night("calm", nodes=4, workers=12, first_nodes=4, work_s=0.1, serial=0, **STILL)
+    gang.slowness[0] = 3
+    gang.run_until(300)
+    assert gang.shape["n0"] < 3 and gang.seats[0].node != "n0"
