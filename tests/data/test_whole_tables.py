@@ -83,7 +83,7 @@ def test_files_are_counted_by_partition(tmp_path):
     assert dl.read_parquet(tmp_path).count() == 25
     next(tmp_path.glob("day=2/*.parquet")).unlink()
     with pytest.raises(dl.InputError, match="day=2 has 1 of the 2 files"):
-        dl.read_parquet(tmp_path)
+        dl.read_parquet(tmp_path).count()
     assert dl.read_parquet(tmp_path / "day=1").count() == 5
 
 
@@ -111,7 +111,7 @@ def test_unfinished_spark_output_is_refused(tmp_path, source, is_an_append):
     if is_an_append:
         os.utime(write(tmp_path / "_SUCCESS", ""), (1000, 1000))
     with pytest.raises(dl.InputError, match="Spark or Hadoop job"):
-        dl.read_csv(tmp_path / source)
+        dl.read_csv(tmp_path / source).count()
     assert read(dl.read_csv(tmp_path / source, leftovers="skip")).height == 1
 
 

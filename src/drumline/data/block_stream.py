@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 
 from drumline.data import origins
+from drumline.data.files.files import FileSource
 from drumline.data.logical.fingerprint import calls_functions
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import Pinned, pin
@@ -32,6 +33,7 @@ LAST = "last"
 SCATTER_SEED = "scatter seed"  # A choice in the record of a stream whose rows are scattered.
 PARTITIONS_PER_CHECK = 256
 PARTITIONS_FOR_TYPES = 32  # At a time, from all over the dataset, while a column has had only nulls.
+TYPES = "types"  # The choice that has those of each source of files.
 RAW_SHARE = 3 / 4  # Of one host's stores. Rows that take less stay uncompressed.
 
 
@@ -55,6 +57,7 @@ async def open_block_stream(
     stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known, retype)
     if origin:
         stream.choose(origins.CHOICE, origin)
+        stream.choose(TYPES, [each.types() for each in pinned.pins if isinstance(each, FileSource)])
     if known is None and scatter_seed is not None:
         stream.choose(SCATTER_SEED, scatter_seed)
     return stream

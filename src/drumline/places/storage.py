@@ -39,6 +39,8 @@ class Contents(NamedTuple):
 class Storage(Protocol):
     is_local: bool
 
+    def __hash__(self) -> int: ...
+
     def find(self, path: str) -> File | None:
         """None if there is no such file. A folder is none."""
 

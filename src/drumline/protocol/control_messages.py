@@ -271,7 +271,7 @@ OLD_RUN = (
 
 
 class OtherDataError(ResumeError):
-    """`DATA_TERM` is among the terms that differ. The message ends with the saved run, as in "(run r7)"."""
+    """The data or its files differ. The message ends with the saved run, as in "(run r7)"."""
 
     @property
     def run(self) -> str:

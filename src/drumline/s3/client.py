@@ -70,14 +70,22 @@ class S3Client:
 
         A folder's marker is a file that ends in `/`.
         """
-        items = self._pages(folder, recursive, start)
-        if recursive:
-            files = [each for each in items if isinstance(each, File)]
-            if self._settings.endpoint in _skipping:
-                root = SCHEME + folder.removeprefix(SCHEME)
-                files = with_skipped(files, root, partial(self._pages, recursive=False), REQUESTS_AT_ONCE)
-            items = iter(files)
-        yield from items
+        yield from (self.tree(folder, start=start) or ()) if recursive else self._pages(folder, False, start)
+
+    def tree(
+        self, folder: str, gives_up: Callable[[int, File], bool] | None = None, start: str = ""
+    ) -> Sequence[File] | None:
+        """All objects below the folder. None if it `gives_up` at one, given their count so far."""
+        files = []
+        for each in self._pages(folder, True, start):
+            if isinstance(each, File):
+                files.append(each)
+                if gives_up and gives_up(len(files), each):
+                    return None
+        if self._settings.endpoint not in _skipping:
+            return files
+        root = SCHEME + folder.removeprefix(SCHEME)
+        return with_skipped(files, root, partial(self._pages, recursive=False), REQUESTS_AT_ONCE)
 
     def _pages(self, folder: str, recursive: bool, start: str = "") -> Iterator[File | str]:
         bucket, key = _place(folder).values()

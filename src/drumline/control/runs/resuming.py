@@ -99,7 +99,6 @@ def _check_terms(record: RunRecord, request: OpenRun, refusal: str, ignored: str
     changes = "; ".join(f"{name} was {before.get(name)} and is now {after.get(name)}" for name in changed)
     if DATA_TERM in changed or FILES_TERM in changed:
         changes += ". To train its model on other rows, start a new run with init_from"
-    if DATA_TERM in changed:
         raise OtherDataError(f"{refusal}: {changes} (run {record.id})")
     if changed:
         raise ResumeError(f"{refusal}: {changes}")

@@ -1,7 +1,7 @@
 """The source that reads files. What is particular to CSV, NDJSON or Parquet is in a `Format`."""
 
 import copy
-from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,13 +20,16 @@ from drumline.data.files.hive import (
     partition_of,
     partition_schema,
     partition_values,
+    repeated_keys,
 )
-from drumline.data.files.listing import Listing, Portion, cut
+from drumline.data.files.listing import Listing, Portion, Survey, cut
 from drumline.data.files.named_partitions import last_partitions
 from drumline.data.files.open_writers import OpenWriters
+from drumline.data.files.partition_choice import Window
 from drumline.data.files.ranges import WHOLE_BYTES
+from drumline.data.files.samples import PinCheck, agreeing, spread_over
 from drumline.data.files.written_names import written_by
-from drumline.data.formats.drift import OnlyNulls, says_nothing, spelled_as
+from drumline.data.formats.drift import OnlyNulls, folded, says_nothing, spelled_as
 from drumline.data.formats.interface import Format, ReadRequest
 from drumline.data.formats.times import SHORT_YEARS
 from drumline.data.logical.expressions import has_function, tests_of_keys
@@ -39,6 +42,8 @@ from drumline.s3.client import REQUESTS_AT_ONCE
 SAMPLING_THREADS = 5
 SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
 NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
+
+_Found = tuple[dict[str, Any], dict[str, Any]]
 
 
 @dataclass(frozen=True)
@@ -56,24 +61,34 @@ class FileSource:
 
     fixed_blocks = False
     _conflicts: dict[str, str] = {}  # By column, the error for a query that uses it.
+    _disputing: Collection[str] | None = None  # The samples that `_conflicts` are about. None is all files.
+    window_keys: Sequence[str] = ()  # The columns that a folder's name gives for all rows below it.
+    _window: Window | None = None  # Of one scan.
+    _check_pin: PinCheck | None = None
 
     def __init__(
-        self, listing: Listing, format: Format, options: SchemaOptions, refuses_open: bool = False
+        self,
+        listing: Listing,
+        format: Format,
+        options: SchemaOptions,
+        refuses_open: bool = False,
+        survey: Survey | None = None,
     ) -> None:
-        self._refuses_open = refuses_open and listing.storage.is_local
+        self._refuses_open, self._arguments = refuses_open and listing.storage.is_local, (format, options)
         self._listing, self.storage, self.format = listing, listing.storage, format
         self.operator = self.identity = format.operator
         self._path_column, self.is_columnar = options.path_column, format.is_columnar
-        files, roots = listing.files()
-        hive: dict[str, Any] = {}
-        folders = []
-        if options.hive_partitioning is not False:
-            folders = sorted({_folder(file) for file in files})
-            hive = partition_schema(folders, None if options.hive_partitioning else roots)
         if options.schema is not None and options.overrides is not None:
             raise PlanError(f"{format.operator}: pass schema= or schema_overrides=, not both.")
         if options.sampled_files is not None and options.sampled_files < 1:
             raise PlanError(f"{format.operator}: infer_schema_files must be at least 1.")
+        files, roots, others = survey or listing.survey(options.sampled_files)
+        self._roots, self._is_partial = roots, bool(others)
+        hive: dict[str, Any] = {}
+        folders = []
+        if options.hive_partitioning is not False:
+            folders = sorted({_folder(file) for file in files}.union(others))
+            hive = partition_schema(folders, None if options.hive_partitioning else roots)
         declared = None if options.schema is None else dict(pl.Schema(options.schema))
         self.sampled_files: list[File] = []
         self.short_years: set[str] = set()  # The guessed texts that release 0.4.0 misread as dates.
@@ -81,7 +96,9 @@ class FileSource:
         # Whoever wrote a partition, its folder says what its rows have for a key that other files hold.
         own = {name for each in folders if self.is_columnar for name in last_partitions(each)}
         named = {*hive, *(key for name in own for key in partition_of(name))}
-        sampled, found = self._find_columns(files, declared, hive, named, options)
+        find = partial(self._find_columns, declared=declared, hive=hive, named=named, options=options)
+        most, set_aside = options.sampled_files or len(files), dict[File, str]()
+        sampled, found = self._agreed_columns(find, files, most, set_aside) if named else find(files)
         self._stored = {name: dtype for name, dtype in found.items() if dtype is not None}
         chosen = {**(options.overrides if isinstance(options.overrides, Mapping) else {}), **(declared or {})}
         chosen |= options.hive_schema or {}
@@ -91,8 +108,9 @@ class FileSource:
             for key, each in pl.Schema(options.hive_schema or {}).items()
             if key in self._folder_keys
         }
-        # A column that the files really hold keeps its type.
-        noted = self.format.noted_keys(self.storage, self.sampled_files) if asked else ()
+        # A column that the files really hold keeps its type and its values, whatever their folders say.
+        spread = islice(spread_over(files, most), most if self._folder_keys else 0)
+        noted, held = self.format.keys_of(self.storage, [*spread])
         retyped = {key: dtype for key, dtype in asked.items() if key in noted}
         sampled, found, self._stored = sampled | retyped, found | retyped, self._stored | retyped
         check_dates(
@@ -100,6 +118,14 @@ class FileSource:
         )
         # The columns that come from the folders' names.
         self.hive = {name: chosen.get(name, hive[name]) for name in hive if name not in self._stored}
+        # Release 0.4.0 left a time's fraction of a second out of the name.
+        named_only = {key for key in self._folder_keys & noted if folded(key) not in held}
+        keys = {*self.hive, *(key for key in named_only if self._stored[key] != pl.Time)}
+        self.window_keys = sorted(keys - repeated_keys(folders))
+        guessed = {name: dtype for name, dtype in self.hive.items() if name not in chosen}
+        search_roots = None if options.hive_partitioning else roots
+        if others or set_aside:
+            self._check_pin = PinCheck(set_aside, folders if others else [], search_roots, guessed, {*named})
         texts = (name for name, dtype in self.hive.items() if dtype == pl.String and name not in chosen)
         self.short_years |= {name for name in texts if has_short_years(folders, name)}
         by_place = 0 if isinstance(options.overrides, Mapping) else len(options.overrides or ())
@@ -121,6 +147,10 @@ class FileSource:
         return self._listing
 
     @property
+    def has_keys(self) -> bool:
+        return bool(self.hive or self._folder_keys)
+
+    @property
     def named_paths(self) -> Sequence[str]:
         """The paths, folders and globs that the reader was given. Executors lack them."""
         return self._listing.named
@@ -129,6 +159,31 @@ class FileSource:
         """The inodes or ETags of those files, as this process last listed them."""
         return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
 
+    def _agreed_columns(
+        self, find: Callable[[list[File]], _Found], files: list[File], most: int, set_aside: dict[File, str]
+    ) -> _Found:
+        """For a partitioned table, whose odd or damaged files must stop only the queries that read them."""
+
+        def find_strictly(some: list[File]) -> _Found:
+            found = find(some)
+            for complaint in self._conflicts.values():
+                raise InputError(complaint)
+            return found
+
+        try:
+            sampled, found = find(files)
+        except InputError:
+            if not (files := agreeing(files, most, find, set_aside)):
+                raise
+            sampled, found = find(files)
+        if self._conflicts:
+            kept = agreeing(files, most, find_strictly, disputing := dict[File, str]())
+            types = find(kept)[1] if kept else {}
+            find(files)  # For the conflicts and the format of all samples.
+            settled = {name: types[name] for name in self._conflicts if name in types}
+            sampled, found, self._disputing = sampled | settled, found | settled, {e.path for e in disputing}
+        return sampled, found
+
     def _find_columns(
         self,
         files: list[File],
@@ -136,15 +191,16 @@ class FileSource:
         hive: Mapping[str, Any],
         named: Collection[str],
         options: SchemaOptions,
-    ) -> tuple[dict[str, Any], dict[str, Any]]:
+    ) -> _Found:
         """The files' columns, by the samples and after any search for the types that those lack.
 
         A declared one that comes from the folder names has None for a type.
         """
+        self.format, self.sampled_files = self._arguments[0], []
         self._conflicts = {}
         in_files = declared and {name: dtype for name, dtype in declared.items() if name not in hive}
         most = options.sampled_files or len(files)
-        count, others = 1 if declared else most, _spread(files, most)
+        count, others = 1 if declared else most, spread_over(files, most)
         spread = list(islice(others, most))
         self.format = self.format.suited_to(self.storage, spread, in_files or ())
         samples = self._samples(chain(spread, others), count, in_files)
@@ -184,7 +240,8 @@ class FileSource:
             merged |= {name: dtype for name, dtype in chosen.items() if name not in hive}
         if not searched:
             return merged, merged
-        further = islice(_spread(files, SEARCHED_FOOTERS), SEARCHED_FOOTERS)
+        files = self._listing.survey(None).files if self._is_partial else files
+        further = islice(spread_over(files, SEARCHED_FOOTERS), SEARCHED_FOOTERS)
         return merged, merged | self._search_types(searched, (f for f in further if f.path not in samples))
 
     def _search_types(self, unknown: dict[str, dict[str, Any]], files: Iterator[File]) -> dict[str, Any]:
@@ -236,14 +293,41 @@ class FileSource:
     def for_executors(self) -> Self:
         reader = copy.copy(self)
         del reader._listing  # It may name 100,000 paths.
-        reader.sampled_files = []
+        reader.sampled_files, reader._check_pin, reader._roots = [], None, set()
         return reader
 
-    def pin(self) -> bytes:
-        pinned = self._listing.pin()
+    def pin(self, window: Window | None = None) -> bytes:
+        pinned = self._listing.pin(window)
+        if self._check_pin:
+            self._check_pin(self._listing.pinned_files(pinned))
         if in_worker():
-            self._listing.check_in_worker(pinned)
+            self._listing.check_in_worker(pinned, window)
         return pinned
+
+    def types(self) -> bytes:
+        """What the files outside a query's window may have had a say in."""
+        parts = self.schema, self.sampled_schema, self._stored, self.hive
+        schemas = [pl.DataFrame(schema=dict(each)).write_ipc_stream(None).getvalue() for each in parts]
+        return msgspec.msgpack.encode([schemas, self.guessed, self.window_keys, sorted(self._folder_keys)])
+
+    def with_types(self, saved: bytes) -> Self:
+        """Each file that is read must still fit them."""
+        other = copy.copy(self)
+        schemas, other.guessed, other.window_keys, keys = msgspec.msgpack.decode(saved)
+        other.schema, other.sampled_schema, stored, hive = (pl.read_ipc_stream(e).schema for e in schemas)
+        other._stored, other.hive = dict(stored), dict(hive)
+        other._folder_keys, other._check_pin = set(keys), None
+        return other
+
+    def as_of_0_7(self, pinned: bytes) -> "FileSource":
+        """As that release made it from all of these files, of which it opened each that could hold a key."""
+        with suppress(InputError):  # A file that is gone fails only if it is needed.
+            self._listing.pin()
+        survey = Survey(self._listing.pinned_files(pinned), self._roots)
+        other = FileSource(self._listing, *self._arguments, self._refuses_open, survey)
+        other.stated_options = self.stated_options
+        other.window_keys = [key for key in other.window_keys if key in other.hive]
+        return other
 
     def some_latest_files(self) -> list[File]:
         """Of the last query's files: one of each write, and in case of other names a few and the newest."""
@@ -251,7 +335,7 @@ class FileSource:
             return self.sampled_files
         newest = max(files, key=lambda file: file.modified_ns)
         by_write = {written_by(file.path): file for file in files}
-        spread = islice(_spread(files, NOTED_FOOTERS), NOTED_FOOTERS)
+        spread = islice(spread_over(files, NOTED_FOOTERS), NOTED_FOOTERS)
         return list(dict.fromkeys([*spread, newest, *by_write.values()]))
 
     def other_latest_files(self) -> list[File]:
@@ -260,7 +344,8 @@ class FileSource:
         return [file for file in files if not written_by(file.path) and file not in some]
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
-        return cut(self._listing.pinned_files(pinned), target_bytes) or [Split(0, [])]
+        files = self._listing.pinned_files(pinned)
+        return cut(self._window.files_among(files) if self._window else files, target_bytes) or [Split(0, [])]
 
     def refuse_losses(self, pinned: bytes, predicate: pl.Expr | None) -> None:
         """Raises if a scan with this filter would have read a partition that is gone."""
@@ -273,9 +358,11 @@ class FileSource:
                     continue
             raise InputError(loss.complaint)
 
-    def scanned_for(self, predicate: pl.Expr | None) -> Self:
+    def scanned_for(self, predicate: pl.Expr | None, cuts_all: bool = False) -> Self:
+        """Release 0.7.0 `cuts_all` folders into splits, and left it to the tasks to skip them."""
         other = copy.copy(self)
         other._listing = self._listing.scanned_for(predicate)
+        other._window = None if cuts_all else Window.of(self.window_keys, self.schema, [predicate])
         return other
 
     def read(
@@ -334,7 +421,8 @@ class FileSource:
     ) -> Iterator[pl.DataFrame]:
         used = {*columns, *(() if predicate is None else predicate.meta.root_names())}
         needed = [name for name in self._stored if name in used] or list(self._stored)[:1]
-        for name in needed if not self.is_columnar else ():  # A columnar file shows its own type.
+        is_disputed = self._disputing is None or any(e.file.path in self._disputing for e in portions)
+        for name in needed if is_disputed and not self.is_columnar else ():  # Others show their own types.
             if name in self._conflicts:
                 raise InputError(self._conflicts[name])
         tests = self._folder_tests(predicate, options)
@@ -366,6 +454,7 @@ class FileSource:
                 self._reads_folders,
                 calls_function,
                 self._conflicts,
+                self._folder_keys.intersection(self.window_keys),
             )
             wanted = list(run)
             if self._refuses_open:
@@ -390,14 +479,6 @@ def _with_folder_keys(
         | {key: held[key] for key in partition_of(folder_of(path)) if key in held and key not in columns}
         for path, columns in samples.items()
     }
-
-
-def _spread(files: list[File], count: int) -> Iterator[File]:
-    """Files from first to last, since columns drift over time; then the rest, in case some are empty."""
-    files = [file for file in files if file.size]
-    picks = {(len(files) - 1) * step // max(count - 1, 1) for step in range(count)} if files else set()
-    yield from (files[index] for index in sorted(picks))
-    yield from (file for index, file in enumerate(files) if index not in picks)
 
 
 def _coalesce(frames: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

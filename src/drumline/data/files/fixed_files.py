@@ -7,19 +7,26 @@ import msgspec
 
 from drumline.data.files.files import FileSource
 from drumline.data.files.included import is_included
+from drumline.data.files.partition_choice import Window
 from drumline.places.storage import File, Inode
 
 
 class FixedFiles(FileSource):
     """A source that lists its files now, and reads those whatever lands beside them later."""
 
-    def __init__(self, source: FileSource) -> None:
-        vars(self).update(vars(source))
-        self._source = source
-        self._listing = copy.copy(self._listing)
-        self._pinned = self._listing.pin()
+    window: Window | None = None
 
-    def pin(self) -> bytes:
+    def __init__(self, source: FileSource, window: Window | None, pinned: bytes | None = None) -> None:
+        vars(self).update(vars(source := unfixed(source)))
+        self._source, self.window = source, window
+        if pinned is None:
+            self._listing = copy.copy(self._listing)
+            pinned = self._listing.pin(window)
+            if self._check_pin:
+                self._check_pin(self._listing.pinned_files(pinned))
+        self._pinned = pinned
+
+    def pin(self, window: Window | None = None) -> bytes:
         return self._pinned
 
     def for_executors(self) -> Any:
@@ -32,3 +39,7 @@ class FixedFiles(FileSource):
         """These tell a file from a replacement of the same size and time."""
         found = (None if is_included(file) else file.version for file in self.files())
         return msgspec.msgpack.encode([each[:2] if isinstance(each, Inode) else each for each in found])
+
+
+def unfixed(source: FileSource) -> FileSource:
+    return source._source if isinstance(source, FixedFiles) else source

@@ -3,7 +3,7 @@
 import contextlib
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase, translate
 from posixpath import basename, splitext
@@ -11,7 +11,9 @@ from typing import Literal
 
 from drumline.data.files import late_copies
 from drumline.data.files.enclosing import Enclosing, LoggedTable, table_with_log, upwards
+from drumline.data.files.hive import partition_of
 from drumline.data.files.late_copies import LateCopies
+from drumline.data.files.partition_choice import Choice
 from drumline.data.files.receipts import RECEIPT, is_within
 from drumline.data.files.s3 import S3Storage, blamed
 from drumline.data.files.slips import Slip, slip_at
@@ -24,14 +26,22 @@ from drumline.s3.client import REQUESTS_AT_ONCE
 Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
 
 WILDCARD = re.compile(r"[*?\[]")
+_NAME_LISTINGS = {True: 512, False: 32}  # On a disk, and on S3.
 _SIGNS = ".", "_", "metadata", MARKER  # How the names begin that say what state a folder is in.
 
 
-class FolderSearch:
-    """One look at a storage, in which no folder is listed twice."""
+class TableError(InputError):
+    """The folder is of a table format that keeps a log."""
 
-    def __init__(self, storage: Storage) -> None:
-        self._storage = storage
+
+class FolderSearch:
+    """One look at a storage, in which no folder is listed twice, nor one that `choice` leaves out."""
+
+    def __init__(self, storage: Storage, choice: Choice | None = None, large: set[str] | None = None) -> None:
+        self._storage, self.choice = storage, choice
+        self._large = set() if large is None else large  # Tables that are listed folder by folder.
+        self.pruned: set[str] = set()
+        self.has_met_partitions = self.skips_denied = False
         self._listed: dict[str, Contents] = {}
         self._narrowed: dict[str, dict[str, Contents]] = defaultdict(dict)  # By how the names begin.
         self.parts: set[File] = set()  # Of `write_parquet`, in the folders that `refuse_tables` has seen.
@@ -75,9 +85,9 @@ class FolderSearch:
         """Also where a pattern has left them out."""
         return bool(self.aside().below(folder))
 
-    def aside(self) -> "FolderSearch":
+    def aside(self, choice: Choice | None = None) -> "FolderSearch":
         """Another search, which lists only the folders that this one has not."""
-        other = FolderSearch(self._storage)
+        other = FolderSearch(self._storage, choice, self._large)
         other._listed = self._listed
         return other
 
@@ -98,11 +108,41 @@ class FolderSearch:
     def below(self, folder: str) -> list[File]:
         files, pending = [], [folder]
         while pending:
-            self._searched.add(pending[-1])
-            found = self._list(pending.pop(), is_tree_wanted=True)
-            files += [file for file in found.files if self._takes(file.path)]
-            pending += [path for path in found.folders if self._takes(path, found.folders)]
+            self._searched.update(pending)
+            found, pending = self.for_each(self._list_tree, pending), []
+            for each in found:
+                files += [file for file in each.files if self._takes(file.path)]
+                pending += [path for path in self._chosen(each.folders) if self._takes(path, each.folders)]
         return files
+
+    def for_each(self, look: Callable[[str], Contents], folders: Collection[str]) -> list[Contents]:
+        if self._storage.is_local or sum(each not in self._listed for each in folders) < 2:
+            return list(map(look, folders))
+        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
+            return list(threads.map(look, folders))
+
+    def _chosen(self, folders: list[str]) -> list[str]:
+        if self.choice is None or not (partitions := {e for e in folders if is_partition(basename(e))}):
+            return folders
+        self.has_met_partitions = True
+        self.pruned |= (others := partitions.difference(self.choice.among(partitions)))
+        return [each for each in folders if each not in others]
+
+    def pruned_in(self, root: str) -> list[str]:
+        return [each for each in self.pruned if is_within(each, root)]
+
+    def names_left_out(self, depth: int) -> set[str]:
+        """The pruned partitions and, while that takes few listings, those inside them down to this depth."""
+        found = level = self.pruned
+        while level := {each for each in level if len(partition_of(each)) < depth}:
+            if len(level - self._listed.keys()) > _NAME_LISTINGS[self._storage.is_local]:
+                break
+            inside = (each for own in self.for_each(self._list_if_allowed, level) for each in own.folders)
+            names = (
+                each for each in inside if is_partition(name := basename(each)) and not is_leftover(name)
+            )
+            found = found | (level := set(filter(self.has_searched, names)))
+        return found
 
     def matching(self, folder: str, pattern: list[str]) -> list[File]:
         """A folder that matches the whole pattern is read whole. As in a shell, `_*` asks for leftovers."""
@@ -121,20 +161,21 @@ class FolderSearch:
         start = WILDCARD.split(part)[0]
         # A write's files are counted, so all or none of them are listed.
         start = PART if start.startswith(PART) else start
-        files, folders = self._list_starting(folder, start) if start else self._list(folder, part == "**")
+        lister = self._list_tree if part == "**" else self._list
+        files, folders = self._list_starting(folder, start) if start else lister(folder)
         if part == "**":
             found, rest = self.matching(folder, rest), pattern
         else:
             found = [] if rest else [file for file in files if matches(file.path)]
-        for below in folders:
-            if fits(basename(below)) and (wants_leftovers or self._takes(below, folders)):
+        for below in self._chosen([each for each in folders if fits(basename(each))]):
+            if wants_leftovers or self._takes(below, folders):
                 found += self.matching(below, rest)
         return found
 
     def refuse_tables(self, files: Iterable[File], root: str, leftovers: Leftovers) -> None:
         """A table's folder keeps replaced and uncommitted files, which only its log tells from live ones."""
         checked: set[str] = set()
-        folders = sorted({_parent(file.path) for file in files})
+        folders = sorted({_parent(file.path) for file in files}.union(map(_parent, self.pruned_in(root))))
         for folder in folders if self._storage.is_local else [root]:  # Any local one may be a link.
             with blamed(folder):
                 table = self._enclosing.table(folder)
@@ -155,8 +196,7 @@ class FolderSearch:
                     break
 
     def slips(self) -> set[Slip]:
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-            list(threads.map(self._list_if_allowed, self._slips_folders - self._listed.keys()))
+        self.for_each(self._list_if_allowed, self._slips_folders)
         paths = (path for folder in self._slips_folders for path in self._paths_in(folder))
         return self._slips | set(filter(None, map(slip_at, paths)))
 
@@ -225,7 +265,7 @@ class FolderSearch:
     def _list_starting(self, folder: str, start: str) -> Contents:
         """An S3 folder may hold years of files, which come a thousand at a time."""
         if folder in self._listed or not isinstance(self._storage, S3Storage):
-            return self._list(folder, is_tree_wanted=False)
+            return self._list(folder)
         if start not in (known := self._narrowed[folder]):
             known[start] = self._storage.list_starting(folder, {start, *_SIGNS})
         return known[start]
@@ -233,18 +273,31 @@ class FolderSearch:
     def _list_if_allowed(self, folder: str) -> Contents:
         """A user may have no rights to the folders above the input."""
         with contextlib.suppress(DeniedError):
-            return self._list(folder, is_tree_wanted=False)
+            return self._list(folder)
         return Contents([], [])
 
-    def _list(self, folder: str, is_tree_wanted: bool) -> Contents:
+    def _list(self, folder: str) -> Contents:
         if folder not in self._listed:
-            self._listed |= self._storage.list(folder, is_tree_wanted)
+            self._listed |= self._storage.list(folder, False)
         return self._listed[folder]
+
+    def _list_tree(self, folder: str) -> Contents:
+        """On S3 the folders below come too, unless they are of a large table, of which few may be wanted."""
+        with contextlib.suppress(*[DeniedError] * (self.skips_denied and is_partition(basename(folder)))):
+            if folder not in self._listed and isinstance(self._storage, S3Storage):
+                if self.choice is None or folder not in self._large:
+                    self._listed |= self._storage.list(
+                        folder, True, self.choice.may_leave_out if self.choice else None
+                    )
+                if folder not in self._listed:
+                    self._large.add(folder)
+            return self._list(folder)
+        return Contents([], [])
 
 
 def _refuse_table(table: LoggedTable | None) -> None:
     if table:
-        raise InputError(
+        raise TableError(
             f"{table.folder} is {table.kind}, as its folder {basename(table.log)} shows. Not all of its "
             f"files hold live rows. {table.advice}."
         )

@@ -1,8 +1,9 @@
 """Columns that are kept in folder names, as in `logs/day=2027-01-05/part-0.csv`."""
 
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -46,7 +47,20 @@ def folder_of(path: str) -> str:
 
 
 def partition_schema(folders: Collection[str], roots: Collection[str] | None) -> dict[str, Any]:
-    """The keys found below `roots`, or with None anywhere, and the types that all their values have."""
+    """The `keys_below`, and the types that all their values have."""
+    keys = keys_below(folders, roots)
+    partitions = [partition_of(folder) for folder in folders] if keys else []
+    return {key: _type_of(key, {partition.get(key) for partition in partitions}) for key in keys}
+
+
+def repeated_keys(folders: Collection[str]) -> set[str]:
+    """Those that one path names twice, so that an outer folder does not decide them."""
+    named = ([key for part in folder.split("/") for key in _texts_of(part)] for folder in folders)
+    return {key for keys in named for key in keys if keys.count(key) > 1}
+
+
+def keys_below(folders: Collection[str], roots: Collection[str] | None) -> dict[str, None]:
+    """The keys found below `roots`, or with None anywhere."""
     keys: dict[str, None] = {}
     for folder in folders:
         below = folder
@@ -56,8 +70,7 @@ def partition_schema(folders: Collection[str], roots: Collection[str] | None) ->
                 root = root.rpartition("/")[0]
             below = folder[len(root) :] if root in roots else ""
         keys |= dict.fromkeys(partition_of(below))
-    partitions = [partition_of(folder) for folder in folders] if keys else []
-    return {key: _type_of(key, {partition.get(key) for partition in partitions}) for key in keys}
+    return keys
 
 
 def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
@@ -85,27 +98,71 @@ def has_short_years(folders: Collection[str], key: str) -> bool:
 
 def partition_values(folder: str, schema: Mapping[str, Any]) -> list[pl.Series]:
     """One value for each key."""
-    partition, texts = partition_of(folder), _texts_of(folder)
-    values = []
+    texts, values = _texts_of(folder), []
     for key, dtype in schema.items():
-        if key not in partition:
+        if key not in texts:
             raise InputError(
                 f"{folder}: its files are in no {key}=... folder, as the others are. "
                 "Move them, or pass hive_partitioning=False."
             )
-        if texts[key] == "" and is_text(dtype):
-            values.append(pl.Series(key, [""]).cast(dtype, strict=False))
-            continue
-        text = pl.Series([partition[key]], dtype=pl.String)
-        for _, cause in times.changes(text, dtype, is_guessed=False) if times.is_dated(dtype) else ():
-            raise InputError(f"{folder}: {partition[key]!r}, the value of {key!r} for hive_schema=, {cause}")
         try:
-            values.append(_parse({partition[key]}, schema={"value": dtype}).alias(key))
-        except pl.exceptions.PolarsError:
-            raise InputError(
-                f"{folder}: {partition[key]!r} is no {dtype}. Choose the type of {key!r} with hive_schema=."
-            ) from None
+            values.append(_value(key, texts[key], dtype).alias(key))
+        except InputError as error:
+            raise InputError(f"{folder}: {error}") from None
     return values
+
+
+@lru_cache(maxsize=1 << 14)  # Many folders share a value, and parsing one takes a millisecond.
+def _value(key: str, text: str | None, dtype: Any) -> pl.Series:
+    if text == "" and is_text(dtype):
+        return pl.Series([""]).cast(dtype, strict=False)
+    text = text or None
+    for _, cause in _changes([text], dtype):
+        raise InputError(f"{text!r}, the value of {key!r} for hive_schema=, {cause}")
+    try:
+        return _parse({text}, schema={"value": dtype})
+    except pl.exceptions.PolarsError:
+        raise InputError(f"{text!r} is no {dtype}. Choose the type of {key!r} with hive_schema=.") from None
+
+
+def _changes(texts: Iterable[str | None], dtype: Any) -> Iterable[tuple[Any, str]]:
+    """How parsing would change these dates or times."""
+    column = pl.Series(list(texts), dtype=pl.String)
+    return times.changes(column, dtype, is_guessed=False) if times.is_dated(dtype) else ()
+
+
+def key_values(folders: Sequence[str], key: str, dtype: Any) -> tuple[pl.Series, pl.Series]:
+    """Each folder's value as `partition_values` gives it, and whether the folder has one."""
+    named = [_texts_of(folder) for folder in folders]
+    texts = {each[key] for each in named if key in each}
+    known: list[str | None] = []
+    parts = [pl.Series("value", [None], dtype)]
+    with suppress(pl.exceptions.PolarsError):
+        if (plain := texts - {None, ""}) and not list(_changes(plain, dtype)):
+            parsed = _parse(plain, schema={"value": dtype})
+            if parsed.count() == len(plain):
+                known, parts = list(plain), [*parts, parsed]
+    for text in texts.difference(known):
+        with suppress(InputError):
+            if len(value := _value(key, text, dtype)) == 1:
+                known, parts = [*known, text], [*parts, value]
+    places = {text: at for at, text in enumerate(known, 1)}
+    rows = pl.Series([places.get(each[key], 0) if key in each else 0 for each in named], dtype=pl.UInt32)
+    return pl.concat(parts).gather(rows), rows > 0
+
+
+def check_types(folders: Collection[str], surveyed: Collection[str], guessed: Mapping[str, Any]) -> None:
+    """Refuses folders that would have given a key another type, had they been among the surveyed."""
+    partitions, before = list(map(partition_of, folders)), list(map(partition_of, surveyed))
+    for key, dtype in guessed.items():
+        old = {each.get(key) for each in before}
+        new = {each.get(key) for each in partitions} - old - {None}
+        if new and dtype != pl.String and (wider := _type_of(key, old | new)) != _type_of(key, old):
+            odd = next((each for each in sorted(map(str, new)) if _type_of(key, {*old, each}) != dtype), "")
+            raise InputError(
+                f"The partition {key}={odd} is no {dtype}, as those are that were looked at first. "
+                f"Pass hive_schema={{{key!r}: pl.{wider}}}."
+            )
 
 
 def typed_texts(texts: set[str | None], dtype: Any) -> dict[str | None, str | None]:

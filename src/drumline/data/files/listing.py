@@ -3,22 +3,26 @@
 import contextlib
 import os
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import sys
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
+from posixpath import basename
 from typing import Any, NamedTuple, get_args
 
 import msgspec
 import polars as pl
 import xxhash
 
-from drumline.data.files.folders import WILDCARD, FolderSearch, Leftovers
+from drumline.data.files.folders import WILDCARD, FolderSearch, Leftovers, TableError
+from drumline.data.files.hive import folder_of, partition_of
 from drumline.data.files.included import as_found, as_pinned, may_name_included
 from drumline.data.files.local import LocalStorage
 from drumline.data.files.lost_partitions import Loss
 from drumline.data.files.missed import losses_met, unannounced_writes
+from drumline.data.files.partition_choice import Choice, Spread, Window
 from drumline.data.files.program_files import check_names
 from drumline.data.files.s3 import S3Storage
-from drumline.data.files.written_names import incomplete_writes, marked_by, shortfalls, written_by
+from drumline.data.files.written_names import WriteId, incomplete_writes, marked_by, shortfalls, written_by
 from drumline.data.formats.parquet.keys import NOTE as KEYS_NOTE
 from drumline.data.sources.source import Split
 from drumline.data.write.destination import Destination
@@ -53,12 +57,22 @@ class Portion(NamedTuple):
     stop: int
 
 
+class Survey(NamedTuple):
+    """What a reader's types are taken from."""
+
+    files: list[File]
+    roots: set[str]
+    others: Collection[str] = ()  # Partitions whose files were not listed, one of each name.
+
+
 class _NoFilesError(InputError):
     pass
 
 
 class Listing:
     _losses: Mapping[int, Sequence[Loss]] = {}  # By the digest of a pin that has some.
+    _earlier: Mapping[File, File] = {}  # As pinned and as listed: the files of other windows than the last.
+    _large: set[str] | None = None
 
     def __init__(
         self,
@@ -88,23 +102,63 @@ class Listing:
         self.storage: Storage = (
             S3Storage(storage_options or {}) if is_remote else LocalStorage(is_programs=not in_worker())
         )
-        self._glob, self._leftovers = glob, leftovers
+        self._glob, self._leftovers, self._large = glob, leftovers, set()
         self._latest: tuple[bytes, list[File]] | None = None  # The last pin, and its files.
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**self.__dict__, "_latest": None}
+        return {**self.__dict__, "_latest": None, "_earlier": {}}
 
     @making_lasting_objects()
-    def files(self) -> tuple[list[File], set[str]]:
+    def files(self, window: Window | None = None) -> tuple[list[File], set[str]]:
         """The files in reading order, and the folders in which they were searched for."""
-        return self._look()[:2]
+        files, roots, _ = self._look(window)
+        return window.files_among(files) if window else files, roots
 
-    def _look(self) -> tuple[list[File], set[str], list[Loss]]:
+    @making_lasting_objects()
+    def survey(self, count: int | None) -> Survey:
+        """Enters about so many of a table's partitions. What is wrong in one is left to its queries."""
+        searches: list[FolderSearch] = []
+        try:
+            files, roots, _ = self._look(Spread(count or sys.maxsize), searches)
+        except InputError as error:
+            if isinstance(error, TableError) or not searches[-1].has_met_partitions:
+                raise
+            searches.append(search := searches[-1].aside(Spread(count or sys.maxsize)))
+            search.skips_denied = True
+            try:
+                files, roots = self._search(search, is_checked=False)
+            except InputError:
+                raise error from None
+        if not searches[-1].pruned:
+            return Survey(files, roots)
+        if not any(file.size for file in files):
+            return self.survey(None)
+        partitions = [partition_of(folder) for folder in {folder_of(file.path) for file in files}]
+        keys = {key for each in partitions for key in each}
+        names = {
+            basename(each): each for each in sorted(searches[-1].names_left_out(max(map(len, partitions))))
+        }
+        return Survey(files, roots, [each for each in names.values() if keys >= partition_of(each).keys()])
+
+    def _look(
+        self, choice: Choice | None = None, searches: list[FolderSearch] | None = None
+    ) -> tuple[list[File], set[str], list[Loss]]:
+        """A survey gets the `searches` that were made, and need not know what a table lacks."""
         last: object = None
         markers: list[str] = []
+
+        def losses(files: list[File], unfinished: WriteId | None = None) -> list[Loss]:
+            lost = losses_met(search, files, unfinished) if searches is None else []
+            if search.pruned and not all(each.is_named for each in lost):
+                return self._look()[2]  # Old writes only counted their partitions, so all must be seen.
+            return lost
+
         for _ in range(_LOOKS):
+            search = FolderSearch(self.storage, choice, self._large)
+            if searches is not None:
+                searches.append(search)
             try:
-                files, roots = self._search(search := FolderSearch(self.storage))
+                files, roots = self._search(search)
             except _NoFilesError as error:  # The folder's first write may have committed.
                 if any(self._finish_write(finish_committed, path) for path in search.stagings):
                     continue
@@ -116,15 +170,17 @@ class Listing:
             if markers:
                 old = _without_write_of(markers, files)
                 if old and self._finish_write(is_long_under_way, markers[0]):
-                    return old, roots, losses_met(search, old, marked_by(markers[0]))
+                    return old, roots, losses(old, marked_by(markers[0]))
                 if doubts == last:
                     break
                 self._finish_write(finish_marked, markers[0])
             elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
+                if searches is not None and search.pruned:
+                    return files, roots, []
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 # So may a folder whose marker was listed before its write's receipt.
                 parts = incomplete_writes(file.path for file in files if roots)
-                lost = losses_met(search, files) if roots else []
+                lost = losses(files) if roots else []
                 complaint = _on_doubtful(doubtful - set(self.named), files)
                 signs = parts, strays, complaint, lost, unannounced_writes(search)
                 if not (doubts := (any(signs) or not files) and signs):
@@ -134,7 +190,7 @@ class Listing:
                     self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in late})
                     if complaint:
                         raise InputError(complaint)
-                    if not files:
+                    if not (files or search.pruned):
                         raise InputError(f"{self.named[0]}: no such file.")
                     return files, roots, lost
             last = doubts
@@ -171,8 +227,9 @@ class Listing:
             advice = f"Read it once as a user who may write there, which completes it ({error})"
             raise _unfinished(path, advice) from None
 
-    def _search(self, search: FolderSearch) -> tuple[list[File], set[str]]:
+    def _search(self, search: FolderSearch, is_checked: bool = True) -> tuple[list[File], set[str]]:
         files, roots = [], set()
+        leftovers = "skip" if self._leftovers == "auto" and not is_checked else self._leftovers
         for path in self.named:
             is_pattern = self._glob and WILDCARD.search(path) is not None
             may_be_name = not (is_pattern and isinstance(self.storage, S3Storage)) or self.storage.shows(path)
@@ -181,23 +238,25 @@ class Listing:
             if file and not (may_be_folder and search.is_folder(path)):
                 files.append(file)
                 continue
-            root, found = path, search.find(path, [], self._leftovers) if may_be_name else []
-            if not found and is_pattern:
+            root, found = path, search.find(path, [], leftovers) if may_be_name else []
+            if not (found or search.pruned_in(root)) and is_pattern:
                 root = WILDCARD.split(path)[0].rpartition("/")[0]
-                found = search.find(root, path[len(root) + 1 :].split("/"), self._leftovers)
-            if not found:
+                found = search.find(root, path[len(root) + 1 :].split("/"), leftovers)
+            if not (found or search.pruned_in(root)):
                 search.note_writes_to(root)
                 raise _NoFilesError(f"{path}: no file matches." if is_pattern else f"{path}: no such file.")
-            search.refuse_tables(found, root, self._leftovers)
+            if is_checked:
+                search.refuse_tables(found, root, self._leftovers)
             files += sorted(found, key=lambda file: file.path)
             roots.add(root)
         return files, roots
 
     @making_lasting_objects()
-    def pin(self) -> bytes:
+    def pin(self, window: Window | None = None) -> bytes:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
-        files, _, lost = self._look()
-        pinned = encode_pins(files)
+        files, _, lost = self._look(window)
+        pinned = encode_pins(files := window.files_among(files) if window else files)
+        self._earlier = self._known() if window else {}
         self._latest = pinned, files
         if lost or self.losses_at(pinned):
             self._losses = {**self._losses, xxhash.xxh3_128_intdigest(pinned): lost}
@@ -207,29 +266,30 @@ class Listing:
         """What the tables lacked when these files were listed."""
         return self._losses.get(xxhash.xxh3_128_intdigest(pinned), ()) if self._losses else ()
 
-    def check_in_worker(self, pinned: bytes) -> None:
+    def check_in_worker(self, pinned: bytes, window: Window | None) -> None:
         if isinstance(self.storage, LocalStorage):
-            check_names(self.files, decode_pins(pinned), self.storage.is_programs)
+            check_names(partial(self.files, window), decode_pins(pinned), self.storage.is_programs)
 
     def scanned_for(self, predicate: pl.Expr | None) -> "Listing":
         """Without files that are known to have no row for the filter. Only a table's log can know."""
         return self
 
     def latest_files(self) -> list[File] | None:
-        """Those of this process's last pin."""
-        return decode_pins(self._latest[0]) if self._latest else None
+        """Those of this process's last pin, and of its pins of other windows."""
+        return list(self._known()) or None
+
+    def _known(self) -> dict[File, File]:
+        latest = dict(zip(decode_pins(self._latest[0]), self._latest[1], strict=True)) if self._latest else {}
+        paths = {file.path for file in latest} if self._earlier else ()
+        return {file: listed for file, listed in self._earlier.items() if file.path not in paths} | latest
 
     @making_lasting_objects()
     def pinned_files(self, pinned: bytes) -> list[File]:
         """With the versions that this process last listed, also for pins that an earlier one saved."""
-        if self._latest is None:
-            return decode_pins(pinned)
-        latest, listed = self._latest
-        if latest == pinned and not may_name_included(pinned):
-            return listed.copy()
-        files, versions = decode_pins(pinned), (file.version for file in listed)
-        known = dict(zip(files if latest == pinned else decode_pins(latest), versions, strict=True))
-        return [File(file.path, file.size, file.modified_ns, known.get(file)) for file in files]
+        if self._latest and self._latest[0] == pinned and not may_name_included(pinned):
+            return self._latest[1].copy()
+        known = self._known()
+        return [File(*file[:3], known.get(file, file).version) for file in decode_pins(pinned)]
 
 
 def _without_write_of(markers: list[str], files: list[File]) -> list[File] | None:

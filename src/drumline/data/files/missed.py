@@ -14,6 +14,10 @@ from drumline.places.storage import DeniedError, File
 def losses_met(search: FolderSearch, files: list[File], unfinished: WriteId | None = None) -> list[Loss]:
     empty, paths = search.empty_partitions(), {file.path for file in files}
     slips = [slip for slip in search.slips() if slip.write != unfinished]
+    if search.choice is not None:
+        wanted = search.choice.among({slip.partition for slip in slips if slip.name})
+        slips = [slip for slip in slips if not slip.name or slip.partition in wanted]
+        paths |= {f"{folder}/" for folder in search.pruned}
     receipts = [receipt for file in search.receipts if (receipt := receipt_at(file.path))]
     # A glob may have left out some files of a folder.
     paths |= {part.path for part in search.parts if written_by(part.path) != unfinished}

@@ -2,7 +2,7 @@
 
 import io
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -21,6 +21,8 @@ from drumline.s3.errors import (
     NotFoundError,
     S3Error,
 )
+
+_PAGE = 1000  # Objects in one reply to a listing.
 
 
 class S3Storage:
@@ -51,7 +53,10 @@ class S3Storage:
             except S3Error:
                 return False
 
-    def list(self, folder: str, is_tree_wanted: bool) -> dict[str, Contents]:
+    def list(
+        self, folder: str, is_tree_wanted: bool, may_skip: Callable[[str], bool] | None = None
+    ) -> dict[str, Contents]:
+        """Gives nothing for a tree of over a page, once it meets a path in it that it `may_skip`."""
         tree: dict[str, Contents] = defaultdict(lambda: Contents([], []), {folder: Contents([], [])})
 
         def add(path: str) -> Contents:
@@ -59,8 +64,14 @@ class S3Storage:
                 add(path.rpartition("/")[0]).folders.append(path)
             return tree[path]
 
+        def gives_up(count: int, file: File) -> bool:
+            return may_skip is not None and count >= _PAGE and may_skip(file.path[len(folder) :])
+
         with blamed(folder):
-            for item in self.client.list(folder, recursive=is_tree_wanted):
+            items = self.client.tree(folder, gives_up) if is_tree_wanted else self.client.list(folder, False)
+            if items is None:
+                return {}
+            for item in items:
                 if isinstance(item, str):
                     tree[folder].folders.append(item)
                     continue

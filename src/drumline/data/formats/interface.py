@@ -36,6 +36,7 @@ class ReadRequest:
     reads_folders: bool = False  # Then even a folder above the input overrules a footer's note of its key.
     has_function: bool = False  # In the predicate.
     conflicts: Mapping[str, str] = field(default_factory=dict)  # How the sampled files differ in types.
+    window_keys: Collection[str] = ()  # Of the `folder_keys`, those by which folders are left out unopened.
 
     @property
     def used(self) -> Sequence[str] | None:
@@ -84,7 +85,7 @@ class Format(Protocol):
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """The file's columns, with Null where their type does not show. An empty file has none."""
 
-    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
-        """The columns that these files do not hold, but note as the keys of their partitions."""
+    def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
+        """The keys that these files only note, and the folded names of the columns that they hold."""
 
     def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]: ...

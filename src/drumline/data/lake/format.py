@@ -60,8 +60,8 @@ class TableFormat:
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         return dict(declared or {})
 
-    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
-        return set()
+    def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
+        return set(), set()
 
     def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         try:

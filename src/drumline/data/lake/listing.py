@@ -8,7 +8,8 @@ from itertools import compress
 import polars as pl
 
 from drumline.data.files.files import NOTED_FOOTERS, FileSource, SchemaOptions
-from drumline.data.files.listing import Listing, decode_pins, encode_pins
+from drumline.data.files.listing import Listing, Survey, decode_pins, encode_pins
+from drumline.data.files.partition_choice import Window
 from drumline.data.lake.format import TableFile, TableFormat
 from drumline.data.lake.pruning import may_pass
 from drumline.data.lake.snapshot import Snapshot, Table
@@ -35,7 +36,7 @@ class TableListing(Listing):
         return super().__getstate__() | {"_files": None}  # Another host's copies have other inodes.
 
     @making_lasting_objects()
-    def files(self) -> tuple[list[File], set[str]]:
+    def files(self, window: Window | None = None) -> tuple[list[File], set[str]]:
         if self._files is None:
             files: list[File] = []
             for entry in self.snapshot.entries:
@@ -44,6 +45,9 @@ class TableListing(Listing):
             self._files = files
         return self._files, set()
 
+    def survey(self, count: int | None) -> Survey:
+        return Survey(*self.files())
+
     def _found(self, logged: File) -> File:
         """With the size that the log gives. A file that is gone or has another fails when it is read."""
         if logged.path.startswith("/") != self.storage.is_local:
@@ -51,7 +55,7 @@ class TableListing(Listing):
         found = self.storage.find(logged.path) if self.storage.is_local else None
         return found._replace(size=logged.size) if found else logged
 
-    def pin(self) -> bytes:
+    def pin(self, window: Window | None = None) -> bytes:
         return encode_pins([File(f"<table>/{self.table.id}/{self.state}", 0, 0)])
 
     def state_in(self, pinned: bytes) -> str | None:
@@ -82,7 +86,7 @@ class TableListing(Listing):
         vars(other := object.__new__(TableListing)).update(vars(self))
         return other
 
-    def check_in_worker(self, pinned: bytes) -> None:
+    def check_in_worker(self, pinned: bytes, window: Window | None) -> None:
         """The log names the files, and each is compared with the program's when it is read."""
 
 

@@ -4,10 +4,24 @@ import enum
 from typing import Any
 
 # By class. Each follows from the reader's stated options or from its files, which count already.
+_OF_SOURCES = (
+    "_conflicts",
+    "_disputing",
+    "_arguments",
+    "_roots",
+    "_is_partial",
+    "_check_pin",
+    "_window",
+    "window_keys",
+    "window",
+)
 _ADDED = {
+    "FileSource": _OF_SOURCES,
+    "FixedFiles": _OF_SOURCES,
+    "Listing": ("_large", "_earlier"),
+    "TableListing": ("_large", "_earlier"),
     "HeaderOptions": ("wanted",),
     "ParquetFormat": ("has_keys",),
-    "FileSource": ("_conflicts",),
     "ColumnRules": ("is_by_name",),
     "CsvColumnRules": ("is_by_name",),
 }

@@ -3,6 +3,7 @@
 import copy
 import itertools
 import re
+import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
@@ -35,6 +36,8 @@ from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals, 
 Wanted = frozenset[str] | None
 MAX_PUSH_DEPTH = 64
 MAX_SCANS = 4  # A columnar source with more uses in a query is read once and stored.
+
+planning = threading.Lock()  # Checks raise the process's recursion limit, which must not sway another plan.
 
 
 def optimize(plan: Plan, wanted: Wanted = None) -> Plan:

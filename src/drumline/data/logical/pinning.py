@@ -3,8 +3,12 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from drumline.data.files.files import FileSource
+from drumline.data.files.partition_choice import Window
 from drumline.data.logical.fingerprint import fingerprint
-from drumline.data.logical.plan import MapBatches, Plan, sources_of, walk
+from drumline.data.logical.lowered import Read
+from drumline.data.logical.optimizer import optimize, planning
+from drumline.data.logical.plan import Filter, MapBatches, Plan, sources_of, walk
 from drumline.data.sources.source import Source
 from drumline.errors import ResumeError
 from drumline.runtime.variables.api import dumps_function
@@ -27,5 +31,23 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
     for node in walk(plan):
         if isinstance(node, MapBatches):
             dumps_function(node.fn, "the function given to map_batches")
-    pins = [source.pin() for source in sources] if saved is None else list(saved)
-    return Pinned(plan, dict(zip(sources, pins, strict=True)), fingerprint(plan, pins))
+    if (pins := saved) is None:
+        windows = windows_of(plan)
+        pins = [
+            each.pin(windows.get(each)) if isinstance(each, FileSource) else each.pin() for each in sources
+        ]
+    return Pinned(plan, dict(zip(sources, pins, strict=True)), fingerprint(plan, list(pins)))
+
+
+def windows_of(plan: Plan) -> dict[Source, Window]:
+    """For each source of which the plan's filters may rule out partitions, those that are left."""
+    tables = [each for each in sources_of(plan) if isinstance(each, FileSource) and each.window_keys]
+    if not tables or not any(isinstance(node, Filter) for node in walk(plan)):
+        return {}
+    with planning:
+        reads = [node for node in walk(optimize(plan)) if isinstance(node, Read)]
+    found = (
+        Window.of(each.window_keys, each.schema, (r.predicate for r in reads if r.source is each))
+        for each in tables
+    )
+    return {source: window for source, window in zip(tables, found, strict=True) if window}

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import threading
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -26,7 +25,7 @@ from drumline.data.logical.lowered import (
     function_label,
     operation,
 )
-from drumline.data.logical.optimizer import Wanted, node_keys, optimize
+from drumline.data.logical.optimizer import Wanted, node_keys, optimize, planning
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.properties import Properties, may_widen, properties
 from drumline.data.logical.selectors import columns_of
@@ -53,14 +52,11 @@ FILTER_GUESS = 3  # A filter is taken to keep one row in this many.
 MAX_KEYED_TASKS = 1024  # For `repartition(n, by=)`: beyond it, a task makes several of the n blocks.
 
 
-_planning = threading.Lock()  # Checks raise the process's recursion limit, which must not sway another plan.
-
-
 async def _in_thread(function: Callable[..., T], *arguments: Any) -> T:
     """A wide plan takes seconds, and the session's loop also serves the program's tasks and gangs."""
 
     def alone() -> T:
-        with _planning:
+        with planning:
             return function(*arguments)
 
     return await asyncio.to_thread(alone)
@@ -207,7 +203,11 @@ class _Operators(NodePlanner):
             longest = sizes.LONG_SPLIT_BYTES if blocks.is_text(source) else sizes.MAX_SPLIT_BYTES
             if isinstance(source, FileSource):
                 source.refuse_losses(pinned, node.predicate)
-            pruned = source.scanned_for(node.predicate) if isinstance(source, FileSource) else source
+            pruned = (
+                source.scanned_for(node.predicate, self.is_of_0_7)
+                if isinstance(source, FileSource)
+                else source
+            )
             splits = pruned.splits(pinned, longest)
             total = sum(split.bytes for split in splits)
             is_huge = blocks.is_text(source) and total >= sizes.HUGE_INPUT_BYTES

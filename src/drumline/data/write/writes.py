@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 from drumline.data.files.fixed_files import FixedFiles
 from drumline.data.files.named_partitions import NamedPartitions
 from drumline.data.files.written_names import WriteId, tag_in
-from drumline.data.logical.pinning import Pinned, pin
+from drumline.data.logical.pinning import Pinned, pin, windows_of
 from drumline.data.logical.plan import Plan
 from drumline.data.materializing import new_prefix
 from drumline.data.operators.partitions import check_keys
@@ -138,7 +138,9 @@ def overlap_among(calls: Sequence[Any]) -> str | None:
         if rival := rival_of(call, url):
             return f"the writes to {rival.target.name} and {call.target.name} overlap. Give each its own step"
     for call in calls if writers else ():
-        files = (file for rows in call.inputs.values() for _, own in listings_of(rows.pinned) for file in own)
+        files = (
+            file for rows in call.inputs.values() for *_, own in listings_of(rows.pinned) for file in own
+        )
         for folder in {os.path.dirname(file.path) for file in files if file.path.endswith(".parquet")}:
             if rival := rival_of(call, real(folder) if folder.startswith("/") else folder):
                 return f"one replaces {rival.target.name}, which another reads. Give the write its own step"
@@ -190,9 +192,14 @@ def _write(
 
 def _unread(pinned: Pinned, folder: Folder) -> Iterator[str]:
     """The files that a source in the folder would read if it were listed now."""
-    own = [(e, files) for e, files in listings_of(pinned) if any(folder.replaces(f.path) for f in files)]
-    read = {file[:3] for _, files in own for file in files}
-    for source, _ in own:
+    own = [
+        (plan, source, files)
+        for plan, source, files in listings_of(pinned)
+        if any(folder.replaces(file.path) for file in (*files, *source.sampled_files))
+    ]
+    read = {file[:3] for *_, files in own for file in files}
+    for plan, source, _ in own:
+        window = source.window if isinstance(source, FixedFiles) else windows_of(plan).get(source)
         with contextlib.suppress(InputError):  # It has no files left.
-            now = FixedFiles(source).files()
+            now = source.listing.files(window)[0]
             yield from (each.path for each in now if each[:3] not in read and folder.replaces(each.path))

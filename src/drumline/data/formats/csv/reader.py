@@ -108,7 +108,7 @@ class CsvFormat:
     # In the driver
 
     def first_header(self, listing: Listing) -> Names:
-        for file in listing.files()[0]:
+        for file in listing.survey(1).files:
             with self.decoder.open(listing.storage, file) as text:
                 if names := self._layout(text, ())[1].names:
                     return names
@@ -151,8 +151,8 @@ class CsvFormat:
             if texts is not None and (doubt := advice.on_last_row(texts, layout.notation, ())):
                 raise RecordError(text.offset + int(rows.starts[-1]), doubt)
 
-    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
-        return set()
+    def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
+        return set(), set()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         """For each column the kinds of its texts, from which the rules choose a type."""

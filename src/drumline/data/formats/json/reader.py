@@ -87,8 +87,8 @@ class NdjsonFormat:
                 raise error
         return self
 
-    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
-        return set()
+    def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
+        return set(), set()
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         rows = TRUSTED_ROWS if declared else self.sampled_rows

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from itertools import groupby, islice
+from itertools import groupby, islice, product
 from typing import Any, NamedTuple, Self
 
 import polars as pl
@@ -28,13 +28,13 @@ from drumline.data.formats.drift import (
     FarTimes,
     OnlyNulls,
     convert,
+    folded,
     in_microseconds,
     spelled_as,
     without_further_fields,
 )
 from drumline.data.formats.interface import ReadRequest
 from drumline.data.formats.parquet import arrow as parquet_arrow
-from drumline.data.formats.parquet import keys as parquet_keys
 from drumline.data.formats.parquet.footer import POLARS_ERRORS, Columns, Footer, byte_range
 from drumline.data.formats.parquet.groups import RowGroup, row_groups, runs
 from drumline.data.formats.parquet.pages import pages_are_sound
@@ -75,18 +75,16 @@ class ParquetFormat:
         return self
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
-        with blamed(file), storage.open(file) as stream:
-            footer = Footer(file, stream)
-            columns = footer.columns.with_keys if self.has_keys else footer.schema
-            if declared:
-                return dict(columns)
-            empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
-            far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
-            return columns | empty | {name: FarTimes(footer.schema[name]) for name in far}
+        columns, evidence = _sampled(storage, file, bool(declared))
+        return {**(columns.with_keys if self.has_keys else columns.schema), **evidence}
 
-    def noted_keys(self, storage: Storage, files: Sequence[File]) -> set[str]:
-        notes = footer_entries(storage, files, parquet_keys.NOTE)
-        return {key.name for _, note in notes for key in parquet_keys.noted(note).values()}
+    def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
+        noted, held = set[str](), set[str]()
+        for file in files:
+            with suppress(InputError):  # It is reported if it is read.
+                columns = _sampled(storage, file, False)[0]
+                noted, held = noted | columns.keys.keys(), held.union(map(folded, columns.schema))
+        return noted, held
 
     def read(self, portions: Sequence[Portion], request: ReadRequest) -> Iterator[pl.DataFrame]:
         reader = _Reader(self.rules, request)
@@ -98,6 +96,18 @@ class ParquetFormat:
             else:
                 for portion in run:
                     yield from reader.read_portion(portion)
+
+
+@lru_cache(maxsize=32)  # A file's version is a part of it.
+def _sampled(storage: Storage, file: File, is_declared: bool) -> tuple[Columns, dict[str, Any]]:
+    """The file's columns, and what its values say of their types."""
+    with blamed(file), storage.open(file) as stream:
+        footer = Footer(file, stream)
+        if is_declared:
+            return footer.columns, {}
+        empty = {name: OnlyNulls(footer.schema[name]) for name in footer.all_null_columns()}
+        far = parquet_arrow.far_columns(footer, stream, list(footer.schema))
+        return footer.columns, empty | {name: FarTimes(footer.schema[name]) for name in far}
 
 
 def _has_bytes(file: File, request: ReadRequest) -> bool:
@@ -205,6 +215,20 @@ class _Reader:
         footer.columns = self._keyed[columns, folder]
         return footer
 
+    def _check_held_keys(self, footer: Footer, stream: io.BufferedIOBase, groups: Iterable[int]) -> None:
+        """No sample holds them, so filters go by the folders, and would miss a row that belongs elsewhere."""
+        request, folder = self._request, folder_of(footer.file.path)
+        own = self._own_names(footer.columns) if request.window_keys else {}
+        held = [key for key in request.window_keys if own.get(key) in footer.schema]
+        types = {key: request.schema[key] for key in held if key in partition_of(folder)}
+        for value, group in product(partition_values(folder, types), groups if types else ()):
+            for frame in parquet_arrow.decode(footer, stream, group, [own[value.name]], 2**20, _BUFFER_BYTES):
+                if frame.to_series().cast(value.dtype, strict=False).ne_missing(value).any():
+                    raise InputError(
+                        f"{footer.file.path}: a row's {value.name!r} is not the one that its folder names. "
+                        "Write that partition again, or to go by the rows, pass infer_schema_files=None."
+                    )
+
     def read_small(self, files: Iterable[File]) -> Iterator[pl.DataFrame]:
         """Those of one schema together, since each call into Polars costs as much as twenty tiny files."""
         run: list[_SmallFile] = []
@@ -229,6 +253,7 @@ class _Reader:
                         footer.columns.leaves(self._present(file, footer.columns)),
                     )
                     is_wanted = self._keys_pass(columns)
+                self._check_held_keys(footer, held, range(footer.metadata.num_row_groups))
                 if not is_wanted:
                     continue
                 footer.check_times_of_day(held, range(footer.metadata.num_row_groups), leaves)
@@ -267,6 +292,7 @@ class _Reader:
                 columns = self._present(portion.file, footer.columns)
                 groups = list(row_groups(footer, portion, columns)) if self._keys_pass(footer.columns) else []
                 numbers = [group.number for group in groups]
+                self._check_held_keys(footer, stream, numbers)
                 footer.check_times_of_day(stream, numbers, footer.columns.leaves(columns))
                 groups = groups_that_may_match(footer, groups, request.options.key_ranges, request.schema)
             if request.storage.is_local:
