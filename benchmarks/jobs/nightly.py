@@ -6,6 +6,7 @@ its own, since a second run finds the stores' pages already touched.
 
 import argparse
 import contextlib
+import json
 import shutil
 import signal
 import sys
@@ -36,6 +37,7 @@ class Size(NamedTuple):
 SIZES = {
     "small": Size(0.25, 4, 2, "512MB", 4),
     "host": Size(8, 8, 4, "2GB", 16),
+    "lake": Size(8, 8, 4, "2GB", 16),  # As the last 28 of 365 daily Parquet partitions on a local S3.
     "tight": Size(8, 8, 4, "256MB", 16),
     "rough": Size(8, 8, 4, "256MB", 20),
 }
@@ -101,7 +103,7 @@ def stage_figures() -> dict:
     }
 
 
-def main() -> None:
+def main(stack: contextlib.ExitStack) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", choices=SIZES, default="small")
     parser.add_argument("--fault", choices=["kill", "pause"], help="strikes one machine halfway through")
@@ -118,6 +120,11 @@ def main() -> None:
     logs = nightly_logs(args.data, size.gb, args.seed)
     arguments = [str(logs), f"--workers={size.workers}", f"--epochs={args.epochs}"]
     arguments += ["--materialize"] * args.materialize + ["--scatter"] * args.scatter
+    if args.size == "lake":
+        from benchmarks.local_s3 import FIRST_DAY, TABLE, daily_files, local_s3  # It loads Polars.
+
+        options = stack.enter_context(local_s3(daily_files(logs)))
+        arguments += [f"--logs={TABLE}", f"--since={FIRST_DAY}", f"--storage-options={json.dumps(options)}"]
 
     @contextlib.contextmanager
     def used_cluster() -> Iterator[float]:
@@ -149,4 +156,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with contextlib.ExitStack() as cleanup:
+        main(cleanup)

@@ -12,6 +12,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
+from datetime import date
 from functools import partial
 from pathlib import Path
 from threading import main_thread
@@ -179,6 +180,9 @@ def problems(ranks: list[dict], expected: dict, epochs: int, loss: float) -> lis
 
 
 def rows_for(args: argparse.Namespace) -> dl.Dataset:
+    if args.since:
+        days = dl.read_parquet(args.logs, storage_options=args.storage_options)
+        return feature_rows(args.data, days.filter(pl.col("day") >= args.since))
     if args.copies:
         return rows_of_copies(args.data, args.copies, args.logs)
     return feature_rows(args.data, dl.read_csv(args.logs, schema=f.LOG_SCHEMA) if args.logs else None)
@@ -242,6 +246,8 @@ def main() -> None:
     parser.add_argument("--slots", type=slots_of, default=1, help="for each worker, or a range such as 1-8")
     parser.add_argument("--copies", type=int, help="read this many copies, from link_copies.py")
     parser.add_argument("--logs", help="read the logs or their copies from this folder, as on s3://")
+    parser.add_argument("--since", type=date.fromisoformat, help="--logs is a Parquet table: its first day")
+    parser.add_argument("--storage-options", type=json.loads, help="for that table")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
     parser.add_argument("--trace", type=Path, help="a folder for the times of all tasks and steps")
     parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
