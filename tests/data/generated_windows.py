@@ -119,9 +119,8 @@ def window_query(seed):
     return frame, dataset(rng, frame), rng.choice(queries)
 
 
-def long_windows(seed):
-    """Rows in bursts around the ends of months and a change of the clocks, and rolling calls on them."""
-    rng = random.Random(seed)
+def timed_table(rng):
+    """Rows in bursts around the ends of months and a change of the clocks, and lengths of their times."""
     frame, step = table(rng, 400), rng.choice([1, 15, 1440])
     spread = rng.choice([3, 600, 5000, 50_000]) // step + 1
     days = rng.choice([[28, 59, 60, 91], [300, 301, 302], [0]])
@@ -144,6 +143,65 @@ def long_windows(seed):
     lengths = (
         ["1i", "2000i", "90000i"] if frame["time"].dtype.is_integer() else ["5h", "1d", "36h", "28d", "1mo"]
     )
+    return frame, lengths
+
+
+def over_time(seed):
+    rng = random.Random(seed)
+    frame, lengths = timed_table(rng)
+    frame, keys = frame.drop_nulls("time"), rng.choice([None, "k", ["k", "j"]])
+    values = [
+        n.cast(pl.Int64),
+        x,
+        x.cast(pl.Float32),
+        pl.when(pl.col("odd").is_infinite().not_()).then("odd"),
+    ]
+    weights = {
+        "adjust": rng.random() < 0.5,
+        "ignore_nulls": rng.random() < 0.5,
+        "min_samples": rng.choice([1, 40]),
+    }
+    offset = rng.choice([None, *lengths, *(f"-{each}" for each in lengths)])
+    window = {
+        "period": rng.choice(lengths),
+        "offset": offset,
+        "closed": rng.choice(["left", "right", "both", "none"]),
+    }
+    in_window = rng.choice([n.sum(), x.max(), pl.len(), x.n_unique(), x.last(), x.filter(n > 0).mean()])
+    calls = {
+        "a": rng.choice(values).ewm_mean(alpha=rng.choice([1, 0.3, 0.01]), **weights),
+        "b": rng.choice(values).ewm_mean_by("time", half_life=rng.choice(lengths[:3]).replace("1d", "24h")),
+        "c": rng.choice(values[:3]).interpolate_by("time"),
+        "d": in_window.rolling("time", **window).over(keys, order_by="time"),
+    }
+    print(calls, window)
+    return frame, {name: each.over(keys) if keys and name != "d" else each for name, each in calls.items()}
+
+
+def time_groups(seed):
+    rng = random.Random(seed)
+    frame, lengths = timed_table(rng)
+    frame = frame.cast({pl.UInt64: pl.Int64})
+    lengths = ["700i", "2000i", "30000i"] if lengths[0] == "1i" else [*lengths, "1w", "3mo"]
+    options = {"closed": rng.choice(["left", "right", "both", "none"]), "period": rng.choice(lengths)}
+    options["group_by"] = rng.choice([None, "k", ["k", (pl.col("id") % 2).alias("half")]])
+    options["offset"] = rng.choice([None, None, *lengths, *(f"-{each}" for each in lengths)])
+    aggregates = rng.choice([[x.sum(), pl.len()], [pl.col("^[nx]$").max()], [x.first(), n.last()]])
+    if seed % 5:
+        options |= {"every": rng.choice(lengths), "label": rng.choice(["left", "right", "datapoint"])}
+        options |= {
+            "include_boundaries": rng.random() < 0.5,
+            "start_by": rng.choice(["window"] * 3 + ["datapoint"]),
+        }
+        options["period"] = rng.choice([options["period"], None])
+    print(options, aggregates, frame.schema["time"])
+    method = "group_by_dynamic" if seed % 5 else "rolling"
+    return frame.drop_nulls("time"), lambda rows: getattr(rows, method)("time", **options).agg(aggregates)
+
+
+def long_windows(seed):
+    rng = random.Random(seed)
+    frame, lengths = timed_table(rng)
     keys, calls = rng.choice([None, "k", ["k", "j"]]), {}
     for at in range(5):
         name = rng.choice(["sum", "mean", "min", "max", "var", "std"])

@@ -53,7 +53,6 @@ NUMBERS, FINITE = "rows.select('x', 'y')", "rows.select('y', z=pl.col('y') % 4)"
 NO_INDEX, ANY_ORDER = ".drop('index')", ".pipe(in_any_order)"
 BY_KEY = "rows.«repartition(by=key).map_batches(»lambda frame: "
 EACH_KEY = BY_KEY + "pl.concat([part.{} for part in «frame.sort(time).partition_by(key)»] or [frame]))"
-WINDOWS = "group_by_dynamic(time, group_by=key, every=every, period=period).agg(total)"
 
 METHODS = {
     **{
@@ -98,10 +97,6 @@ METHODS = {
     "hstack": ("rows.select('x').hstack(rows.select('y'))", "rows.select('x').«with_row_index()».«join(»rows.select('y').with_row_index()«, on='index').sort('index')»" + NO_INDEX),
     "update": ("rows.update(other.rename({'z': 'y'}), on=key)" + ANY_ORDER, "rows.«join(other, on=key, how='left')».«with_columns(»y=«pl.coalesce(»'z', 'y')).drop('z')" + ANY_ORDER),
     "join_where": ("rows.join_where(other.rename({'k': 'j'}), pl.col('k') == pl.col('j'), pl.col('y') > pl.col('z')).drop('j')" + ANY_ORDER, "rows.«join(»other, on=key).«filter(»pl.col('y') > pl.col('z'))" + ANY_ORDER),
-    "group_by_dynamic": (f"rows.{WINDOWS}{ANY_ORDER}", f"{BY_KEY}«frame.sort(time).group_by_dynamic(time, group_by=key, »every=every, period=period).agg(total)){ANY_ORDER}"),
-    "group_by_dynamic of no key": ("rows.group_by_dynamic(time, every=every, period=period).agg(total)", "rows.«repartition(1)».map_batches(lambda frame: «frame.sort(time).group_by_dynamic(time, »every=every, period=period).agg(total))"),
-    "group_by_dynamic of one option": ("rows.group_by_dynamic(time, group_by=key, every=every).agg(total)" + ANY_ORDER, "rows.«group_by(key, pl.col(time).dt.truncate(every)).agg(»total)" + ANY_ORDER),
-    "rolling": ("rows.rolling(time, period=period, group_by=key).agg(pl.col(name).mean())" + ANY_ORDER, "rows.«with_columns(pl.col(name).rolling_mean_by(time, period).over(key))».select(key, time, name)" + ANY_ORDER),
     "interpolate": ("(rows.interpolate, rows.with_columns(pl.col('x').interpolate().over(key)).select(key, time, 'x'))[1]" + ANY_ORDER, EACH_KEY.format("«interpolate()»") + ".select(key, time, 'x')" + ANY_ORDER),
     "upsample": ("rows.drop_nulls(key).upsample(time, every='1h', group_by=key).select(time, by)" + ANY_ORDER, EACH_KEY.replace("rows.", "rows.drop_nulls(key).").format("«upsample(»time, every='1h')") + ".select(time, by)" + ANY_ORDER),
     "pivot": ("rows.pivot(key, on_columns=['a', 'b'], index=time, values=by).sort(time)", "rows.«group_by(»time)«.agg(pl.col(»by)«.filter(pl.col(»key«) == v).first().alias(v) for v in »'ab').sort(time)"),

@@ -75,7 +75,7 @@ ROW_WISE = [
 NEEDS_OTHER_ROWS = [
     (pl.int_range(pl.len()), "with_row_index"),
     (n.interpolate(), "repartition"),
-    (n.ewm_mean(alpha=0.5).over("s"), "ewm_mean.*repartition"),
+    (n.ewm_std(alpha=0.5).over("s"), "ewm_std.*repartition"),
     (n.reverse().cum_sum().over("s"), "reverse.*repartition"),
     (n.cum_sum().over(n.reverse()), "reverse.*repartition"),
     (n.shift(n.max()), "repartition"),

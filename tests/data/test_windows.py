@@ -10,7 +10,18 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.planner import sizes
-from tests.data.generated_windows import asof_pair, long_windows, n, t, table, when, window_query, x
+from tests.data.generated_windows import (
+    asof_pair,
+    long_windows,
+    n,
+    over_time,
+    t,
+    table,
+    time_groups,
+    when,
+    window_query,
+    x,
+)
 
 SEEDS = int(os.environ.get("WINDOW_SEEDS", 60))
 ROWS = table(random.Random(1), 300)
@@ -48,6 +59,30 @@ def test_a_window_over_many_partitions_equals_polars_and_holds_none_whole(connec
     monkeypatch.setattr(sizes, "KEY_BYTES", 4 * sizes.BLOCK_BYTES)
     found = dl.from_polars(frame).with_columns(**calls).collect()
     assert_frame_equal(found, frame.with_columns(**calls), abs_tol=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 3))
+def test_weighted_means_interpolation_and_offsets_equal_polars(connected, monkeypatch, seed):
+    frame, calls = over_time(seed)
+    if seed % 4:
+        cut_small(monkeypatch, [1500, 6000][seed % 2])
+    found = dl.from_polars(frame).with_columns(**calls).collect()
+    assert_frame_equal(found, frame.with_columns(**calls), abs_tol=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 3))
+def test_groups_of_times_equal_polars(connected, seed):
+    frame, query = time_groups(seed)
+    expected = query(frame.sort("time", maintain_order=True))
+    assert_frame_equal(query(dl.from_polars(frame)).collect(), expected, check_row_order=False)
+
+
+def test_a_sum_in_a_window_with_an_offset_does_not_wrap_round(connected, monkeypatch):
+    rows = dl.range(600).with_columns(n=(pl.col("id") * 0 + 2**30).cast(pl.Int32))
+    for _ in range(2):
+        with pytest.raises(dl.PlanError, match="fit"):
+            rows.select(n.sum().rolling("id", period="3i", offset="1i")).collect()
+        cut_small(monkeypatch, 1500)
 
 
 WRITTEN_BY_HAND = [
@@ -115,7 +150,7 @@ def test_windows_with_the_same_keys_and_order_share_a_sort():
     assert dl.from_polars(ROWS).with_columns(**lags).explain().count("in order of") == 1
 
 
-@pytest.mark.parametrize("wrong", [x.ewm_mean(alpha=0.5) - x.mean(), pl.col("nothing").shift()])
+@pytest.mark.parametrize("wrong", [x.ewm_std(alpha=0.5) - x.mean(), pl.col("nothing").shift()])
 def test_a_refusal_shows_only_what_the_user_wrote(wrong):
     with pytest.raises(dl.PlanError, match=r"^with_columns") as refusal:
         dl.from_polars(ROWS).with_columns(wrong)

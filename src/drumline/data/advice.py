@@ -52,12 +52,6 @@ _FOR_DATASETS = {
     "hstack": "with_row_index() on both, and join(other, on='index').sort('index')",
     "update": "join(other, on=key, how='left'), and with_columns(pl.coalesce(new, old))",
     "join_where": "join() on the equal keys and then filter(), or join_asof()",
-    "group_by_dynamic": (
-        "repartition(by=key).map_batches(fn), or repartition(1) if there is no key, and in fn call "
-        "frame.sort(time).group_by_dynamic(time, group_by=key, ...). If its only option is `every`, "
-        "group_by(key, pl.col(time).dt.truncate(every)).agg(...) gives the same windows in less memory"
-    ),
-    "rolling": "with_columns(pl.col(name).rolling_mean_by(time, period).over(key)), or another rolling_*_by",
     "interpolate upsample": _BY_KEY,
     "pivot": "group_by(index).agg(pl.col(values).filter(pl.col(on) == v).first().alias(v) for v in names)",
     "unpivot map_rows": "map_batches(lambda frame: frame.{name}(...))",

@@ -12,16 +12,18 @@ from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar,
 import numpy as np
 import polars as pl
 from polars._typing import (
+    ClosedInterval,
     ColumnNameOrSelector,
     FillNullStrategy,
     IntoExpr,
+    Label,
     PolarsDataType,
     QuantileMethod,
     SchemaDict,
 )
 
 from drumline.data import actions as engine
-from drumline.data import advice, summary
+from drumline.data import advice, summary, time_groups
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
 from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
@@ -41,6 +43,7 @@ from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.data.operators.codec import map_leaves
 from drumline.data.operators.steps import Constructor
 from drumline.data.planner import key_splits
+from drumline.data.time_groups import TimeGroups
 from drumline.errors import PlanError
 from drumline.runtime.arguments import memory_bytes
 
@@ -239,6 +242,45 @@ class Dataset:
         """Groups the rows by columns or row-wise expressions. Each group keeps its rows' order."""
         _refuse_maintain_order("group_by", maintain_order)
         return GroupBy(resolve_keys("group_by", self.plan, *parse_expressions(*by, **named_by)))
+
+    def group_by_dynamic(
+        self,
+        index_column: IntoExpr,
+        *,
+        every: str | timedelta,
+        period: str | timedelta | None = None,
+        offset: str | timedelta | None = None,
+        include_boundaries: bool = False,
+        closed: ClosedInterval = "left",
+        label: Label = "left",
+        group_by: Expressions = None,
+        start_by: Literal["window", "datapoint"] = "window",
+    ) -> TimeGroups:
+        """Groups the rows by windows of time that begin at even steps, and may overlap. They need no sort."""
+        _check_choice("group_by_dynamic", "closed", closed, ClosedInterval)
+        _check_choice("group_by_dynamic", "label", label, Label)
+        _check_choice("group_by_dynamic", "start_by", start_by, Literal["window", "datapoint"])
+        options: dict[str, Any] = {"closed": closed, "label": label, "include_boundaries": include_boundaries}
+        aggregate = partial(
+            time_groups.dynamic,
+            lengths=(every, period, offset),
+            starts_at_first=start_by != "window",
+            **options,
+        )
+        return TimeGroups.of("group_by_dynamic", self, index_column, group_by, aggregate)
+
+    def rolling(
+        self,
+        index_column: IntoExpr,
+        *,
+        period: str | timedelta,
+        offset: str | timedelta | None = None,
+        closed: ClosedInterval = "right",
+        group_by: Expressions = None,
+    ) -> TimeGroups:
+        """Gives each row the window of time that begins `offset` after it, and keeps the rows' order."""
+        aggregate = partial(time_groups.rolling, period=period, offset=offset, closed=closed)
+        return TimeGroups.of("rolling", self, index_column, group_by, aggregate)
 
     def join(
         self,

@@ -23,9 +23,17 @@ class Rows:
 
 @dataclass(frozen=True)
 class Span:
-    """Needs the rows whose time, its last operand, is the same or at most this much earlier."""
+    """Needs the rows whose time, its last operand, is at most so much earlier or later."""
 
     length: int  # In nanoseconds, or for an integer time in its own unit.
+    ahead: int = 0
+
+
+@dataclass(frozen=True)
+class Decay:
+    """Needs a weighted mean of all earlier rows. With a time, that is its last operand."""
+
+    has_time: bool
 
 
 @dataclass(frozen=True)
@@ -40,14 +48,26 @@ class Running:
         return result
 
 
-def reach_of(node: Tree) -> tuple[Rows | Span | Running, list[Tree]] | None:
+Reach = Rows | Span | Running | Decay
+
+
+def reach_of(node: Tree) -> tuple[Reach, list[Tree]] | None:
     """What the call needs, and its operands. Those come first among its inputs, and constants follow."""
     match node:
         case {"Function": {"input": inputs, "function": function}}:
             pass
+        case {"Rolling": {"index_column": time, "period": period, "offset": offset}}:
+            if offset == period | {"negative": True}:
+                return Span(_longest(period)), [time]
+            least, most = sorted(
+                each * (-1) ** offset["negative"] for each in (_shortest(offset), _longest(offset))
+            )
+            return Span(max(-least, 0), max(most + _longest(period), 0)), [time]
         case _:
             return None
     match function:
+        case {"EwmMean": _} | {"EwmMeanBy": _}:
+            return Decay("EwmMeanBy" in function), inputs
         case "Shift" | "ShiftAndFill" | "PctChange" | {"Diff": "Ignore"}:
             constants = list(map(from_tree, inputs[1:]))
             if all(each.meta.is_literal(allow_aliasing=True) for each in constants):
@@ -74,3 +94,20 @@ def _longest(duration: Tree) -> int:
     """Months differ in length, and days do where clocks change. Too long a span only reads more rows."""
     days = 31 * duration["months"] + 7 * duration["weeks"] + duration["days"]
     return int(duration["nsecs"] + (days + bool(days)) * 24 * _HOUR_NS)
+
+
+def _shortest(duration: Tree) -> int:
+    days = 28 * duration["months"] + 7 * duration["weeks"] + duration["days"]
+    return int(duration["nsecs"] + (days - bool(days)) * 24 * _HOUR_NS)
+
+
+def ticks_in(duration: Tree, dtype: pl.DataType) -> int:
+    """With days of 24 hours, and months of their mean length."""
+    hours = 730.485 * duration["months"] + 24 * (7 * duration["weeks"] + duration["days"])
+    return int(duration["nsecs"] + int(hours * 3600) * 10**9) // tick_ns(dtype)
+
+
+def tick_ns(dtype: pl.DataType) -> int:
+    if isinstance(dtype, pl.Datetime | pl.Duration):
+        return {"ns": 1, "us": 10**3, "ms": 10**6}[dtype.time_unit]
+    return 24 * _HOUR_NS if dtype == pl.Date else 1

@@ -9,7 +9,7 @@ import polars as pl
 from drumline.data.logical.expressions import check_aggregates, check_row_wise, column_names, plan_errors
 from drumline.data.logical.plan import Plan
 from drumline.data.logical.trees import from_tree, to_tree
-from drumline.data.logical.window_functions import Rows, Running, Span, reach_of
+from drumline.data.logical.window_functions import Reach, reach_of
 from drumline.errors import PlanError
 
 AsofStrategy = Literal["backward", "forward", "nearest"]
@@ -176,7 +176,12 @@ def over(expression: pl.Expr, keys: Sequence[str]) -> pl.Expr:
     return expression.over(keys) if keys else expression
 
 
-def call_of(expression: pl.Expr) -> tuple[Rows | Span | Running, list[pl.Expr]]:
+def is_rolling(expression: pl.Expr) -> bool:
+    """Whether a window's expression is an aggregate's `rolling()`."""
+    return expression.meta.serialize(format="json").startswith('{"Alias":[{"Rolling":')
+
+
+def call_of(expression: pl.Expr) -> tuple[Reach, list[pl.Expr]]:
     """What an expression of an `OrderedWindow` needs, and its operands."""
     found = reach_of(to_tree(expression)["Alias"][0])
     assert found is not None

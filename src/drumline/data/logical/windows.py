@@ -24,7 +24,7 @@ from drumline.data.logical.expressions import (
     with_operands,
 )
 from drumline.data.logical.plan import Plan
-from drumline.data.logical.selectors import by_output, with_inputs
+from drumline.data.logical.selectors import by_output, has_several, with_inputs
 from drumline.data.logical.trees import (
     Tree,
     deep_recursion,
@@ -35,13 +35,13 @@ from drumline.data.logical.trees import (
     tagged,
     to_tree,
 )
-from drumline.data.logical.window_functions import Span, reach_of
+from drumline.data.logical.window_functions import Decay, Span, reach_of
 from drumline.data.logical.window_nodes import GroupWindow, OrderedWindow, Totals, Window
 from drumline.errors import PlanError
 
 _MAY_LOOK_ACROSS = re.compile(
-    r'"(?:Over|Agg|Len|Shift|ShiftAndFill|PctChange|Diff|Rolling\w+|FillNullWithStrategy|Cum\w+|Rank|'
-    r"Quantile|NullCount|Any|All|Correlation|Skew|Kurtosis|Product|M(?:in|ax)By|ArgM(?:in|ax))\""
+    r'"(?:Over|Agg|Len|Shift|ShiftAndFill|PctChange|Diff|Rolling\w*|EwmMean\w*|FillNullWithStrategy|Cum\w+|'
+    r"Rank|InterpolateBy|Quantile|NullCount|Any|All|Correlation|Skew|Kurtosis|Product|M(?:in|ax)By|ArgM(?:in|ax))\""
 )
 _IN_ANY_ORDER = {"Sum", "Min", "Max", "Mean", "Median", "Std", "Var", "NUnique", "Count", "Len", "Quantile"}
 _IN_ANY_ORDER |= {"NullCount", "Boolean.Any", "Boolean.All", "Correlation", "Skew", "Kurtosis"}
@@ -225,8 +225,13 @@ class _Lifter:
         if (found := reach_of(node)) is None or any(map(_is_scalar, found[1])):
             return None
         reach, operands = found[0], [self._operand(each, over) for each in found[1]]
-        if isinstance(reach, Span):
+        if "Rolling" in node or reach == Decay(has_time=True):  # The order of ties may show in these.
+            over = replace(over, order=((operands[-1], False, False), *over.order))
+        elif isinstance(reach, Span):
             over = replace(over, order=((operands[-1], False, False),))
+        if window := node.get("Rolling"):  # Its function sees one window's rows, as an aggregate does.
+            call = {"Rolling": window | {"index_column": operands[0]}}
+            return None if has_several(call) else self._add(OrderedWindow, over, call)
         call = node["Function"]
         inputs = [*operands, *call["input"][len(operands) :]]
         return self._add(OrderedWindow, over, {"Function": call | {"input": inputs}})
@@ -236,6 +241,12 @@ class _Lifter:
         match node:
             case {"Function": {"function": {"Range": {"IntRange": {"step": 1}}}}}:
                 return self._lift_row_numbers(node, over)
+            case {"Function": {"input": inputs, "function": "InterpolateBy"}} if not any(
+                map(_is_scalar, inputs)
+            ):
+                known, time = (self._operand(each, over) for each in inputs)
+                over = replace(over, order=((time, False, False), *over.order))
+                return self._lift(to_tree(_interpolated(*map(from_deep_tree, (known, time)))), over)
             case {"Function": {"input": [operand], "function": function}}:
                 if _is_scalar(operand):
                     return None
@@ -285,6 +296,17 @@ class _Lifter:
         name = next((name for name, known in layer.calls.items() if known == call), fresh)
         layer.calls[name] = call
         return {"Column": name}
+
+
+def _interpolated(values: pl.Expr, time: pl.Expr) -> pl.Expr:
+    """For rows in the order of their times."""
+    values = values / 1
+    known = [pl.when(values.is_not_null(), time.is_not_null()).then(each) for each in (values, time)]
+    (low, start), (high, end) = (
+        [fill(e) for e in known] for fill in (pl.Expr.forward_fill, pl.Expr.backward_fill)
+    )
+    between = low + (high - low) * ((time - start) / (end - start))
+    return pl.coalesce(values, between).cast(pl.dtype_of(values))
 
 
 def _rank_of_sorted(values: pl.Expr, method: str) -> pl.Expr:

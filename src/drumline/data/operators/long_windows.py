@@ -14,7 +14,7 @@ import msgspec
 import polars as pl
 
 from drumline.data.logical.trees import to_tree
-from drumline.data.logical.window_nodes import call_of, name_of
+from drumline.data.logical.window_nodes import call_of, is_rolling, name_of
 from drumline.data.operators import codec, totals
 from drumline.data.operators.blocks import BlockRef, Broadcast
 from drumline.data.operators.context import Context, Frames, Reader
@@ -37,9 +37,9 @@ class LongCall:
     @classmethod
     def of(cls, call: pl.Expr, rows: pl.LazyFrame) -> Self | None:
         """None if the call needs the rows of its window themselves, as a median does."""
-        function = to_tree(call)["Alias"][0]["Function"]["function"].get("RollingExprBy")
-        if function is None:
+        if is_rolling(call):
             return None
+        function = to_tree(call)["Alias"][0]["Function"]["function"]["RollingExprBy"]
         (values, time), options = call_of(call)[1], function["options"]
         dtype, time_type, result = rows.select(a=values, b=time, c=call).collect_schema().dtypes()
         match function["function_by"]:

@@ -82,6 +82,7 @@ def has_key_of(row: pl.DataFrame, keys: Names) -> pl.Expr:
 class TimeSpan:
     ticks: pl.Expr  # Each row's time, as an integer.
     length: int
+    ahead: int
 
     def note_neighbours(self, keys: Names, context: Context, ends: Frames) -> None:
         """A sink for each partition's first and last row. Notes the run of partitions that each one needs."""
@@ -93,7 +94,7 @@ class TimeSpan:
             while start < at and not self._reaches(first, lasts[start], self.length):
                 start += 1
             stop = max(stop, at + 1)
-            while stop < len(firsts) and self._reaches(firsts[stop], last, 0):
+            while stop < len(firsts) and self._reaches(firsts[stop], last, self.ahead):
                 stop += 1
             runs.append((start, stop))
         context.note(layout=msgspec.msgpack.encode(runs))
@@ -121,11 +122,8 @@ def read_with_overlap(
     after = after.filter(has_key_of(rows.tail(1), keys))
     if span is not None:
         first, last = rows[[0, -1]].select(span.ticks).to_series()
-        earliest = None if first is None else first - span.length
-        before, after = (
-            before.filter(span.ticks >= pl.lit(earliest)),
-            after.filter(span.ticks == pl.lit(last)),
-        )
+        before = before.filter(span.ticks >= pl.lit(None if first is None else first - span.length))
+        after = after.filter(span.ticks <= pl.lit(None if last is None else last + span.ahead))
     frame = evaluate(pl.concat([before, rows, after]), keys, expressions)
     yield frame.slice(before.height, rows.height)
 

@@ -22,8 +22,9 @@ from drumline.data.logical.expressions import column_names
 from drumline.data.logical.lowered import CheckedAggregate, Materialized, cut_loose, operation
 from drumline.data.logical.plan import Plan, without_rows
 from drumline.data.logical.properties import Properties
+from drumline.data.logical.selectors import with_all_children
 from drumline.data.logical.trees import Tree, from_tree, rewrite, to_tree
-from drumline.data.logical.window_functions import Rows, Running, Span, reach_of
+from drumline.data.logical.window_functions import Decay, Rows, Running, Span, reach_of, tick_ns
 from drumline.data.logical.window_nodes import (
     PLACE,
     AcrossRows,
@@ -33,10 +34,12 @@ from drumline.data.logical.window_nodes import (
     Totals,
     Window,
     call_of,
+    is_rolling,
     name_of,
 )
 from drumline.data.operators import asof, blocks, joins, sorting, steps, windows
 from drumline.data.operators.context import Context, Frames, Step
+from drumline.data.operators.decays import DecayingMean
 from drumline.data.operators.exchange import ByHash, Shuffled
 from drumline.data.operators.long_windows import LongCall, LongWindows
 from drumline.data.planner import sizes, sorts
@@ -51,7 +54,6 @@ Names = tuple[str, ...]
 
 _RESULT_BYTES = 16  # A guess for each row and result, which only sizes partitions.
 _SAMPLED_ROWS = 2**15
-_NS_PER_TICK = {"ns": 1, "us": 10**3, "ms": 10**6}
 
 
 @dataclass(frozen=True)
@@ -130,7 +132,7 @@ class WindowPlanner:
             return tuple(calls)
         if isinstance(self.node, OrderedWindow):  # Its calls may read earlier ones.
             schema = reduce(pl.LazyFrame.with_columns, calls, without_rows(schema)).collect_schema()
-        return tuple(overflow.checked(each, schema) for each in calls)
+        return tuple((_checked_within if is_rolling(e) else overflow.checked)(e, schema) for e in calls)
 
     async def _run(self, role: str, node: Plan, *flows: Flow) -> Flow:
         """Plans an ordinary node as a part of this one."""
@@ -306,12 +308,12 @@ class WindowPlanner:
         typed = without_rows(_schema(rows.stored))
         for call in calls:
             typed = typed.with_columns(call)
-        schema, overlapping = typed.collect_schema(), []
+        schema, overlapping, decays = typed.collect_schema(), list[pl.Expr](), list[pl.Expr]()
         running: dict[bool, dict[str, tuple[Running, pl.Expr]]] = defaultdict(dict)
         finishing: list[pl.Expr] = []
         for call in calls:
-            if not isinstance(call_of(call)[0], Running):
-                overlapping.append(call)
+            if not isinstance(reach := call_of(call)[0], Running):
+                (decays if isinstance(reach, Decay) else overlapping).append(call)
                 continue
             parts, finish = _running_parts(self._checked([call], schema)[0], call)
             finishing += finish
@@ -326,6 +328,10 @@ class WindowPlanner:
             name = f"{role} {'backward' if reverse else 'forward'}"
             states, needs = await self._summary(name, rows.flow, run.last_states, run.accumulate)
             flow = flow.then(self.node.operator, partial(run.resume, states), needs)
+        for at, call in enumerate(decays):
+            mean = DecayingMean.of(keys, call, typed, rows.bounds)
+            pasts, needs = await self._summary(f"{role} mean {at}", rows.flow, mean.ends, mean.accumulate)
+            flow = flow.then(self.node.operator, partial(mean.resume, pasts), needs)
         if finishing:
             flow = flow.fuse(None, steps.Operation(self.node.operator, partial(_finish, finishing, schema)))
         return replace(flow, schema=schema)
@@ -355,6 +361,7 @@ class WindowPlanner:
             _check_overlap(parts[0].size + parts[2].size)
             tasks = [task for part in parts for task in part.tasks]
             inputs.append(Input([part.value for part in parts], parts[1].size, tasks))
+        calls = [self._checked([e], _schema(stored))[0] if is_rolling(e) else e for e in calls]
         reader = partial(windows.read_with_overlap, before.branches[0].reader, keys, tuple(calls), span)
         return Flow((Branch(reader, inputs),), (self.node.operator,), stored.size)
 
@@ -470,6 +477,13 @@ def _running_parts(checked: pl.Expr, call: pl.Expr) -> tuple[list[pl.Expr], list
     return [from_tree(json.loads(text)).alias(name) for text, name in names.items()], [finish]
 
 
+def _checked_within(call: pl.Expr, schema: pl.Schema) -> pl.Expr:
+    def checked(function: Tree) -> Tree:
+        return to_tree(overflow.checked(from_tree(function), schema))
+
+    return from_tree(with_all_children(to_tree(call)["Alias"][0], checked)).alias(name_of(call))
+
+
 def _finish(expressions: list[pl.Expr], schema: pl.Schema, rows: pl.LazyFrame) -> pl.LazyFrame:
     return steps.select_names(schema.names(), rows.with_columns(expressions))
 
@@ -490,15 +504,11 @@ def _reach_in_rows(calls: Sequence[pl.Expr]) -> Rows:
 def _span(calls: Sequence[pl.Expr], flow: Flow) -> windows.TimeSpan | None:
     """None if the round's calls count rows. Otherwise they all use the time that the rows are sorted by."""
     found = list(map(call_of, calls))
-    if not (lengths := [reach.length for reach, _ in found if isinstance(reach, Span)]):
+    if not (spans := [reach for reach, _ in found if isinstance(reach, Span)]):
         return None
-    time, tick_ns = found[0][1][-1], 1
-    [dtype] = without_rows(_schema(flow)).select(time).collect_schema().dtypes()
-    if isinstance(dtype, pl.Datetime | pl.Duration):
-        tick_ns = _NS_PER_TICK[dtype.time_unit]
-    elif dtype == pl.Date:
-        tick_ns = 86_400 * 10**9
-    return windows.TimeSpan(time.to_physical(), sizes.ceil_div(max(lengths), tick_ns))
+    [dtype] = without_rows(_schema(flow)).select(time := found[0][1][-1]).collect_schema().dtypes()
+    longest = max(each.length for each in spans), max(each.ahead for each in spans)
+    return windows.TimeSpan(time.to_physical(), *(sizes.ceil_div(each, tick_ns(dtype)) for each in longest))
 
 
 def _likely_bytes(schema: pl.Schema, stored: StoredBlocks) -> int:
