@@ -54,4 +54,4 @@ Files in `gang.folder` or `unchecked` are never asked about.
 | Set-up writes other contents at a restart | The first checkpoint has a digest of each file that set-up wrote. If one differs, no rank's loop may read it | Putting the contents back would copy any download into every checkpoint. Refusing every difference would stop a run for a time in `config.json` that nothing reads |
 | A run from the backup has no notes | It stops at a test that finds a file which has changed since the checkpoint's loop began. Reads and listings need nothing, since the first run refused those | Notes in the backup would have to be written before each new file, so its outage would stop training. Written later, they would miss the last seconds. Stopping at an absent file too refused every loop that looks for a `STOP` file, so a file that was there before the run, and that lost steps removed, stays removed |
 
-Only a restart of a run that has changed a file has `stat` in its filter.
+Only a restart of a run that has changed a file has `stat` in its filter. One then took 87, 88 and 380 µs against 3, in three alternating runs at a load of about 50 on 32 cores.

@@ -37,5 +37,6 @@ Under Lightning and `weigh_by_rows`, nobody calls `average_gradients`, so `weigh
 | **Read the divisors from the graph, use them if the whole loss has one, and otherwise refuse** | Sixteen ways of writing a loss are within 1e-5 of one process. `mean_by` states the rest |
 
 The graph is only read, just before the backward pass, since it drops its divisors as it runs. The ranks compare theirs in one small `all_gather` a step. A mean by rows keeps its bits.
+With a tiny model on two ranks, the median step was 1.32 to 1.46 ms against 0.88 to 1.04, in three alternating runs at a load of about 50 on 32 cores. `mean_by` takes the place of that call.
 
 **A wrong guess.** The first version took a factor for the reciprocal of a divisor. `weight.sum() * ids.mean()` is a mean by rows, and it came out 54% off. A factor that differs between ranks now only refuses, and not even that on a mean by rows, where mixup has one.

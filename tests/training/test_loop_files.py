@@ -478,6 +478,23 @@ def test_a_run_from_the_backup_stops_at_a_marker_until_it_is_told_to_go_on(tmp_p
     assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent file may never have been there")
+def test_a_run_from_the_backup_knows_of_a_file_that_lost_steps_removed(tmp_path, monkeypatch):
+    def act(gang, top):
+        if gang.step == 5 and (top / "f").exists():
+            return (top / "f").unlink() or 5
+
+    real_open = FileNotes.open
+    monkeypatch.setattr(FileNotes, "_store", AsyncMock())
+    (tmp_path / "f").touch()
+    with pytest.raises(dl.GangFailedError):
+        each_step(tmp_path, act, max_restarts=0)
+    (tmp_path / "mended").touch()
+    monkeypatch.setattr(FileNotes, "open", lambda notes, run, _: real_open(notes, run, True))
+    with contextlib.suppress(dl.GangFailedError):
+        assert each_step(tmp_path, act, resume=True, unchecked=[tmp_path / "mended"]) == [5]
+
+
 def test_a_child_whose_paths_cannot_be_read_is_refused(monkeypatch):
     judge, child = Judge.__new__(Judge), seccomp.Question(0, os.getpid(), "openat", [0, 0, 0])
     vars(judge).update(_is_on=True, _refusal="", _mailbox=Mock())
