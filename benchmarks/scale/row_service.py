@@ -51,6 +51,7 @@ async def answer(pipe, args) -> dict:
 
     class Stream:
         failed = asyncio.get_running_loop().create_future()
+        may_keep_all = True
         start = mock.AsyncMock(return_value=args.partitions)
 
         def known(self, partition: int) -> Blocks:

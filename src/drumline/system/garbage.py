@@ -2,9 +2,11 @@
 
 import contextlib
 import gc
+import time
 from collections.abc import Iterator
 
 MANY = 10_000  # Fewer are left young, or a program of small queries would never collect its garbage.
+LONGEST_SEARCH_S = 0.05
 
 
 @contextlib.contextmanager
@@ -21,3 +23,24 @@ def making_lasting_objects() -> Iterator[None]:
             gc.freeze()
             gc.unfreeze()  # All are now in the oldest generation, so the work is not merely put off.
         gc.enable()
+
+
+class ShortSearches:
+    """Until it is closed, what exists now or survives a long search is left out of all later ones."""
+
+    def __init__(self) -> None:
+        self._began = 0.0
+        gc.freeze()
+        gc.callbacks.append(self._on_search)
+
+    def close(self) -> None:
+        gc.callbacks.remove(self._on_search)
+        gc.unfreeze()
+
+    def _on_search(self, phase: str, search: dict[str, int]) -> None:
+        if search["generation"] < 2:
+            return
+        if phase == "start":
+            self._began = time.thread_time()
+        elif time.thread_time() - self._began > LONGEST_SEARCH_S:
+            gc.freeze()

@@ -1,7 +1,6 @@
 """The driver's side of a gang's input: it has rows made in time, and tells each rank where its own are."""
 
 import asyncio
-import gc
 import secrets
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,6 +17,7 @@ from drumline.rpc.connection import Connection
 from drumline.rpc.retry import every
 from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.session.session import Session
+from drumline.system.garbage import ShortSearches
 from drumline.training.loader import chunks
 from drumline.training.loader.blocks import encode, encode_with_labels, read_note, retype
 from drumline.training.loader.labels import LAST_WITH_LABELS
@@ -40,8 +40,8 @@ from drumline.training.loader.waiting import WaitingRoom
 # Of all stores, for rows that are read once. Members read ahead into the stores too, and rows lie unevenly.
 BUDGET_SHARE = 1 / 2
 NODE_SHARE = 2 / 3  # Of one store. The free slots may all be on a few nodes.
-# From this many on, the garbage collector passes over what exists when the plan is made, until the call ends.
-# Searching the plan and the libraries would stop the loop for 0.1 s and more.
+# From this many on, the garbage collector passes over the plan and its outputs, until the call ends.
+# Searching those would stop the loop for 0.1 s and more, after nearly every checkpoint.
 MANY_PARTITIONS = 1000
 WEIGHING_INTERVAL_S = 1.0
 
@@ -97,7 +97,8 @@ class RowService:
         self._starting: asyncio.Task[None] | None = None
         # Assigning a large window would hold up the loop, which serves checkpoints and tasks too.
         self._locating = ThreadPoolExecutor(1, "rows")
-        self._has_frozen = self._has_lost_node = False
+        self._has_lost_node = False
+        self._searches: ShortSearches | None = None
         self._weighing: asyncio.Task[None] | None = None
         self._readers: dict[int, Connection] = {}
         # By reader, the epoch and row up to which it was given ranges that had no second copy yet.
@@ -214,8 +215,9 @@ class RowService:
         self._stop(Error(_ENDED))
         self._locating.shutdown(wait=False, cancel_futures=True)
         self._stream.close()
-        if self._has_frozen:
-            gc.unfreeze()
+        if searches := self._searches:
+            self._searches = None
+            searches.close()
 
     def handle(
         self, connection: Connection, request: Any, replica: int = 0
@@ -303,8 +305,7 @@ class RowService:
             self._prefetch.partitions = partitions = await self._stream.start()
             self._prefetch.may_keep_all = self._stream.may_keep_all
             if partitions >= MANY_PARTITIONS:
-                gc.freeze()
-                self._has_frozen = True
+                self._searches = ShortSearches()
         except Exception as error:
             self._fail(error)
         self._update_soon()
