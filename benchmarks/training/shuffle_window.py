@@ -118,7 +118,10 @@ def epoch_order(
         assignment = assign(plan, index)
         for rank, stream in enumerate(streams):
             for buffer in assignment.buffers(rank, rules.rows_below(window.first_index, rank)):
-                runs = [run.partition * block.rows + np.arange(run.start, run.stop) for run in buffer.ranges]
+                runs = [
+                    at * block.rows + np.arange(start, stop)
+                    for at, _, start, stop in buffer.ranges.T.tolist()
+                ]
                 stream.append(np.concatenate(runs)[rules.buffer_order(epoch, rank, buffer.rows)])
                 ranges += len(runs)
     steps = np.hstack([np.concatenate(stream).reshape(-1, BATCH) for stream in streams])

@@ -4,7 +4,6 @@ import numpy as np
 import polars as pl
 import pytest
 
-from drumline.data.block_stream import Block
 from drumline.data.operators.work import Chunking, Output, Part
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.training.loader import chunks
@@ -29,16 +28,16 @@ IDS = np.arange(10_001)
     ],
 )
 def test_any_range_comes_back(columns, is_compressed):
-    buffers, note = encode_with_labels(frame := pl.DataFrame(columns))
+    buffers, note = encode_with_labels(pl.DataFrame(columns))
     stored, chunking = chunks.compress(RULES, buffers, note)
     records, data = bytes(buffers[0]), memoryview(b"".join(stored))
     assert (chunking is not None) == is_compressed == (len(data) < len(records))
-    block, edge = Block("name", "store", frame.height, len(records), "", note, chunking), (chunking or [8])[0]
+    edge = (chunking or [8])[0]
     random_spans = np.sort(np.random.default_rng(1).choice(len(records), (50, 2), replace=False)).tolist()
     for start, stop in [(0, len(records)), (edge, 2 * edge), (edge - 1, edge + 1), *random_spans]:
-        wanted, cut = chunks.locate(block, start, stop - start)
+        offset, length, skipped = chunks.locate(*(chunking or (1, 1)), start, stop - start)
         found = memoryview(bytearray(stop - start))
-        chunks.unpack(data[wanted.offset : wanted.offset + wanted.length], cut, found)
+        chunks.unpack(data[offset : offset + length], chunks.Cut(chunking, skipped, stop - start), found)
         assert found == records[start:stop]
 
 

@@ -32,6 +32,12 @@ KEPT_SIZES = {
 }
 CHUNK_SIZES = {"chunk_bytes": MB // 8, "fewest_chunks": 16, "large_gang": 16, "traded_one_in": 16}
 
+RowRange = namedtuple("RowRange", "partition block start stop")
+
+
+def ranges_of(buffer):
+    return list(map(RowRange, *buffer.ranges.tolist()))
+
 
 def random_case(seed):
     rng = random.Random(seed)
@@ -79,8 +85,12 @@ def streams(plan, dataset):
         for rank, stream in enumerate(result if assignment else []):
             for buffer in assignment.buffers(rank, len(stream)):
                 assert buffer.first_row == len(stream)
-                assert all(0 <= r.start < r.stop <= dataset[r.partition][r.block].rows for r in buffer.ranges)
-                ids = [first_ids[r.partition, r.block] + np.arange(r.start, r.stop) for r in buffer.ranges]
+                assert all(
+                    0 <= r.start < r.stop <= dataset[r.partition][r.block].rows for r in ranges_of(buffer)
+                )
+                ids = [
+                    first_ids[r.partition, r.block] + np.arange(r.start, r.stop) for r in ranges_of(buffer)
+                ]
                 stream += np.concatenate(ids)[rules.buffer_order(plan.epoch, rank, buffer.rows)].tolist()
     return result
 
@@ -120,7 +130,10 @@ def test_any_row_is_found_in_its_buffer_and_buffers_are_bounded(seed):
         buffers = list(assignment.buffers(rank, row))
         assert buffers[0].first_row <= row < buffers[0].first_row + buffers[0].rows
         first_row = rules.rows_below(plan.windows[index].first_index, rank)
-        assert buffers == list(assignment.buffers(rank, first_row))[-len(buffers) :]
+        again = list(assignment.buffers(rank, first_row))[-len(buffers) :]
+        assert [b._replace(ranges=ranges_of(b)) for b in buffers] == [
+            b._replace(ranges=ranges_of(b)) for b in again
+        ]
         usual = max(rules.buffer_bytes, rules.chunk_bytes * rules.ranges_per_buffer)
         assert all(buffer.size <= 2 * usual or buffer.rows == 1 for buffer in buffers)
     assert plan.window_at(total) == len(plan.windows)
@@ -181,7 +194,7 @@ def test_windows_are_as_wide_as_sorted_labels_need(labels, widths):
 def test_a_buffer_has_a_range_for_each_sorted_label_up_to_a_limit(per_block, runs):
     dataset = [[Block(12_000, 4 * MB, [Label("y", at, per_block)])] for at in range(20)]
     buffer = next(assign(whole_plan(Rules(2, 0, True), dataset, 0), 0).buffers(0, 0))
-    assert runs <= len(buffer.ranges) <= runs + len(dataset)  # A run is cut where a block ends.
+    assert runs <= len(ranges_of(buffer)) <= runs + len(dataset)  # A run is cut where a block ends.
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -234,7 +247,7 @@ def test_rows_at_home_are_the_ranks_own_in_every_epoch():
         assignment, at_home = assign(whole_plan(rules, dataset, epoch), 0), []
         for rank in range(rules.workers):
             for buffer in assignment.buffers(rank, 0):
-                for at, rows in enumerate(buffer.ranges):
+                for at, rows in enumerate(ranges_of(buffer)):
                     at_home.append(at in buffer.at_home)
                     assert not at_home[-1] or homes.setdefault((rows.partition, rows.start), rank) == rank
         assert np.mean(at_home) > 0.85
@@ -263,7 +276,7 @@ def test_a_window_past_four_billion_rows_gives_each_row_to_one_rank(sizes):
         row = plan.rules.rows_below(window.first_index, rank)
         for buffer in assign(plan, index).buffers(rank, row):
             assert buffer.first_row == row
-            row, ranges = row + buffer.rows, ranges + buffer.ranges
+            row, ranges = row + buffer.rows, ranges + ranges_of(buffer)
         assert row == plan.rules.rows_below(window.end_index, rank)
     reached = dict.fromkeys(plan.order[window.start : window.stop], 0)
     for rows in sorted(ranges):

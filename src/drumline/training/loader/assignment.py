@@ -7,10 +7,10 @@ window's rows as a ring, in the dataset's order.
 from abc import ABC, abstractmethod
 from array import array
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 from numpy.typing import NDArray
 
 from drumline.training.loader.plan import CHUNKS, RANGES, STRIPS, EpochPlan, share_of
@@ -22,18 +22,11 @@ Numbers = NDArray[np.int64]
 BUFFERS_AT_ONCE = 1024
 
 
-class RowRange(Struct, frozen=True, order=True, gc=False):
-    partition: int
-    block: int  # Within its partition.
-    start: int
-    stop: int
-
-
 class ShuffleBuffer(NamedTuple):
     first_row: int  # In its rank's stream.
     rows: int
     size: int  # An estimate, if rows differ in length.
-    ranges: list[RowRange]
+    ranges: NDArray[np.unsignedinteger]  # Four rows: the partitions, blocks in those, starts and stops.
     at_home: list[int]  # The indexes of the ranges that its rank will most likely read in the next epoch.
 
 
@@ -43,7 +36,7 @@ class _Streams(NamedTuple):
     starts: Numbers  # Of each buffer, and then the end.
     first_ranges: Numbers  # Likewise.
     sizes: Numbers
-    ranges: NDArray[np.unsignedinteger]  # A row for each field of `RowRange`.
+    ranges: NDArray[np.unsignedinteger]  # As in `ShuffleBuffer`.
     are_at_home: NDArray[np.bool_]
 
 
@@ -91,11 +84,10 @@ class WindowAssignment(ABC):
         begins = int(self._rows[first:rank].sum())
         shift, ends = int(self._first_rows[rank]) - begins, begins + int(self._rows[rank])
         at, stop = starts.searchsorted((min(row - shift, ends), ends), "right") - 1
-        for number in range(at, stop):
-            start, end = starts[number : number + 2].tolist()
-            own = slice(first_ranges[number], first_ranges[number + 1])
-            rows, at_home = list(map(RowRange, *ranges[:, own].tolist())), are_at_home[own].nonzero()[0]
-            yield ShuffleBuffer(start + shift, end - start, int(sizes[number]), rows, at_home.tolist())
+        rows, firsts = (pairwise(each[at : stop + 1].tolist()) for each in (starts, first_ranges))
+        for (start, end), (first, last), size in zip(rows, firsts, sizes[at:stop].tolist(), strict=True):
+            at_home = are_at_home[first:last].nonzero()[0].tolist()
+            yield ShuffleBuffer(start + shift, end - start, size, ranges[:, first:last], at_home)
 
     @abstractmethod
     def _ranges(self, ranks: Numbers) -> tuple[Numbers, Numbers]:

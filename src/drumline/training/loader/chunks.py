@@ -11,8 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec import Struct
 
-from drumline.data.stored_block import Block, Chunking
-from drumline.protocol.store_messages import Range
+from drumline.data.stored_block import Chunking
 from drumline.storage import compression
 from drumline.training.loader.blocks import layout_of, read_note
 from drumline.training.loader.plan import CHUNK_PARTS, Rules
@@ -81,15 +80,13 @@ def _widest_fields_item(record: np.dtype[np.void]) -> int:
     return max(fields, key=lambda field: field.itemsize).base.itemsize
 
 
-def locate(block: Block, offset: int, length: int) -> tuple[Range, Cut]:
-    """Where these bytes of a block's records are stored."""
-    if block.chunking is None:
-        return Range(block.source, block.name, offset, length, block.second), Cut(None, 0, length)
-    size, stride = block.chunking
+def locate(size: Any, stride: Any, offset: Any, length: Any) -> tuple[Any, Any, Any]:
+    """Where these bytes of a block's records are stored, how many are there, and how many are then skipped.
+
+    For numbers or arrays. The first two are of its `Chunking`, or 1 if it has none.
+    """
     first, skipped = divmod(offset, size)
-    count = -(-(skipped + length) // size)
-    stored = Range(block.source, block.name, first * stride, count * stride, block.second)
-    return stored, Cut(block.chunking, skipped, length)
+    return first * stride, -(-(skipped + length) // size) * stride, skipped
 
 
 def heap_in(stored: memoryview, chunking: Chunking) -> Heap:

@@ -2,49 +2,75 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache, partial
-from itertools import islice
-from typing import TypeVar
+from functools import cached_property, partial
+from itertools import groupby, islice
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
 
 from drumline.data.block_stream import Block
+from drumline.protocol.store_messages import Range
 from drumline.training.loader import chunks, resizing
-from drumline.training.loader.assignment import ShuffleBuffer, WindowAssignment, assign
+from drumline.training.loader.assignment import Numbers, ShuffleBuffer, WindowAssignment, assign
 from drumline.training.loader.blocks import Columns, layout_of, read_note, same_types
 from drumline.training.loader.messages import BufferPart, LocatedBuffer, NextRows, Segment
 from drumline.training.loader.plan import EpochPlan, share_of
 
 T = TypeVar("T")
+_Wanted = tuple[ShuffleBuffer, BufferPart | None]
 
 BUFFERS_PER_ANSWER = 16
 RANGES_PER_ANSWER = 8192  # No buffer is added past this many, since the driver's loop encodes the answer.
 WINDOWS_KEPT = 16  # A new replica of a rank reads this far behind the others.
-BLOCKS_KEPT = 4096  # Of each window. A large block is in every rank's answer.
+BLOCKS_KEPT = 2**15  # In a window with more, a block is too small to be in many ranks' answers.
 
 
 class Places:
-    """Where a window's blocks were at one moment."""
+    """Where a window's blocks were at one moment. A block is looked up when it is first needed."""
 
     def __init__(self, by_partition: dict[int, Sequence[Block] | None]) -> None:
-        @lru_cache(BLOCKS_KEPT)
-        def find(partition: int, index: int) -> tuple[Block, bytes, int]:
-            """The block, its layout and the bytes of a record."""
-            blocks = by_partition[partition]
-            assert blocks is not None
-            layout, _ = read_note((block := blocks[index]).layout)
-            return block, layout, layout_of(layout).record.itemsize
+        self.partitions, self._by_partition = by_partition.keys(), by_partition
 
-        self.partitions, self._find = by_partition.keys(), find
+    @cached_property
+    def _table(self) -> tuple[Numbers, Numbers, Numbers, NDArray[np.object_]]:
+        """The partitions in order, with each one's first row in the other two, which have one for a block."""
+        partitions = sorted(self.partitions)
+        firsts = np.cumsum([0, *(len(self._by_partition[each] or ()) for each in partitions)])
+        return np.array(partitions), firsts, np.zeros((firsts[-1], 3), np.int64), np.empty(firsts[-1], object)
 
-    def locate(self, buffer: ShuffleBuffer) -> LocatedBuffer:
-        segments = list[Segment]()
-        for rows in buffer.ranges:
-            block, layout, width = self._find(rows.partition, rows.block)
-            if not segments or segments[-1].layout != layout:
-                segments.append(Segment(layout, [], []))
-            stored, cut = chunks.locate(block, rows.start * width, (rows.stop - rows.start) * width)
-            segments[-1].ranges.append(stored)
-            segments[-1].cuts.append(cut)
-        return LocatedBuffer(buffer.first_row, buffer.rows, buffer.size, segments, buffer.at_home)
+    def locate(self, buffers: Sequence[ShuffleBuffer]) -> list[LocatedBuffer]:
+        """All at once, since NumPy's calls cost more than one buffer's ranges."""
+        partitions, blocks, starts, stops = np.hstack([each.ranges for each in buffers]).astype(np.int64)
+        (widths, sizes, strides), (sources, names, seconds, chunkings, layouts) = self._find(
+            partitions, blocks
+        )
+        lengths = (stops - starts) * widths
+        offsets, stored, skipped = chunks.locate(sizes, strides, starts * widths, lengths)
+        ranges = list(map(Range, sources, names, offsets.tolist(), stored.tolist(), seconds))
+        cuts = list(map(chunks.Cut, chunkings, skipped.tolist(), lengths.tolist()))
+        located, at = [], 0
+        for first_row, rows, size, own, at_home in buffers:
+            segments = []
+            for layout, run in groupby(layouts[at : at + own.shape[1]]):
+                end = at + len(list(run))
+                segments.append(Segment(layout, ranges[at:end], cuts[at:end]))
+                at = end
+            located.append(LocatedBuffer(first_row, rows, size, segments, at_home))
+        return located
+
+    def _find(self, partitions: Numbers, blocks: Numbers) -> tuple[Numbers, Iterator[tuple[Any, ...]]]:
+        in_order, firsts, numbers, words = self._table
+        rows = firsts[in_order.searchsorted(partitions)] + blocks
+        for at in np.flatnonzero(numbers[rows, 0] == 0).tolist():
+            block = (self._by_partition[int(partitions[at])] or ())[int(blocks[at])]
+            layout, _ = read_note(block.layout)
+            numbers[rows[at]] = layout_of(layout).record.itemsize, *(block.chunking or (1, 1))
+            words[rows[at]] = block.source, block.name, block.second, block.chunking, layout
+        found = numbers[rows].T, zip(*words[rows].tolist(), strict=True)
+        if len(words) > BLOCKS_KEPT:
+            numbers[rows], words[rows] = 0, None
+        return found
 
 
 class Locator:
@@ -80,26 +106,17 @@ class Locator:
         plan, finished = self._plan, resizing.rows_before(resizes)
         workers = workers or plan.rules.workers
         index = plan.window_at(finished + row * workers + rank)
-        located: Iterator[LocatedBuffer] = iter(())
-        if index < len(plan.windows):
-            places = _kept(self._places, index, self._places_in)
-            located = (
-                self._parts(places, index, rank, row, resizes, workers)
-                if resizes
-                else self._whole(places, index, rank, row)
-            )
+        places = _kept(self._places, index, self._places_in) if index < len(plan.windows) else None
         known_rows = max(0, plan.forming.first_index - finished)
         end = share_of(known_rows, rank, workers) if plan.complete else math.inf
         last_window = min(index, len(plan.windows) - 1)
 
         def answer() -> NextRows:
-            buffers, ranges, next_row = [], 0, row
-            for buffer in islice(located, BUFFERS_PER_ANSWER):
-                buffers.append(buffer)
-                next_row = buffer.first_row + buffer.rows
-                ranges += sum(len(segment.ranges) for segment in buffer.segments)
-                if ranges >= RANGES_PER_ANSWER:
-                    break
+            wanted = (
+                self._parts(index, rank, row, resizes, workers) if resizes else self._whole(index, rank, row)
+            )
+            buffers = _answer_with(places, wanted) if places else []
+            next_row = buffers[-1].first_row + buffers[-1].rows if buffers else row
             columns = self._columns_through(last_window)
             return NextRows(buffers, columns, known_rows // workers, known_rows if next_row >= end else None)
 
@@ -110,12 +127,13 @@ class Locator:
         partitions = self._plan.order[window.start : window.stop]
         return Places({each: self._blocks_of(each) for each in partitions})
 
-    def _whole(self, places: Places, index: int, rank: int, row: int) -> Iterator[LocatedBuffer]:
-        yield from map(places.locate, self._assignment(index).buffers(rank, row))
+    def _whole(self, index: int, rank: int, row: int) -> Iterator[_Wanted]:
+        for buffer in self._assignment(index).buffers(rank, row):
+            yield buffer, None
 
     def _parts(
-        self, places: Places, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
-    ) -> Iterator[LocatedBuffer]:
+        self, index: int, rank: int, row: int, resizes: resizing.Resizes, workers: int
+    ) -> Iterator[_Wanted]:
         """After a resize. A part's bounds do not depend on `row`, so a restart gets the same batches."""
         window = self._plan.windows[index]
         share = resizing.share_in(window, resizes, workers, rank)
@@ -127,11 +145,9 @@ class Locator:
             for buffer in self._assignment(index).buffers(owner, max(start, row - shift)):
                 if (first := max(start, buffer.first_row)) >= stop:
                     break
-                located = places.locate(buffer._replace(at_home=[]))
-                located.part = BufferPart(owner, buffer.rows, first - buffer.first_row)
-                located.first_row = first + shift
-                located.rows = min(stop, buffer.first_row + buffer.rows) - first
-                yield located
+                rows = min(stop, buffer.first_row + buffer.rows) - first
+                part = BufferPart(owner, buffer.rows, first - buffer.first_row)
+                yield buffer._replace(first_row=first + shift, rows=rows, at_home=[]), part
 
     def _assignment(self, index: int) -> WindowAssignment:
         return _kept(self._assignments, index, partial(assign, self._plan))
@@ -149,6 +165,18 @@ class Locator:
                     self._layouts.add(layout)
             self._columns.append(columns)
         return self._columns[index + 1] or ()
+
+
+def _answer_with(places: Places, wanted: Iterator[_Wanted]) -> list[LocatedBuffer]:
+    chosen, ranges = [], 0
+    for each in islice(wanted, BUFFERS_PER_ANSWER):
+        chosen.append(each)
+        if (ranges := ranges + each[0].ranges.shape[1]) >= RANGES_PER_ANSWER:
+            break
+    located = places.locate([buffer for buffer, _ in chosen]) if chosen else []
+    for buffer, (_, part) in zip(located, chosen, strict=True):
+        buffer.part = part
+    return located
 
 
 def _kept(by_window: dict[int, T], index: int, make: Callable[[int], T]) -> T:
