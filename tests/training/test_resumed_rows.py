@@ -17,14 +17,21 @@ import os, sys, time
 import numpy as np, polars as pl, drumline as dl
 import units
 
+def interrupt_once_saved():
+    while True:
+        try:
+            dl.load_checkpoint("model", running=True)
+        except dl.ResumeError:
+            time.sleep(0.02)
+        else:
+            raise SystemError("interrupted")
+
 def fit(gang):
     gang.track(total=(total := np.zeros(1)))
     for epoch in gang.epochs(1):
         for batch in epoch.batches(100_000):
             if gang.step == 24 and not resume:
-                while dl.load_checkpoint("model", running=True).step < 22:
-                    time.sleep(0.02)
-                raise SystemError("interrupted")
+                interrupt_once_saved()
             total += batch["x"].sum()
 
 resume = sys.argv[1] == "again"
