@@ -23,7 +23,7 @@ from drumline.training.loader import batches as loader
 from drumline.training.loader import chunks, locator, prefetch
 from drumline.training.loader.blocks import encode
 from drumline.training.loader.plan import Rules
-from drumline.training.loader.reader import RowReader
+from drumline.training.loader.reader import RowBatch, RowReader
 from drumline.training.loader.service import RowService, open_rows
 from drumline.training.loader.versions import header_of, read_header
 
@@ -480,6 +480,24 @@ def test_preparing_neither_waits_nor_raises(rig, monkeypatch):
             except ZeroDivisionError:
                 pytest.fail("an error came out in the middle of a collective")
     reader.close()
+
+
+def test_small_batches_are_made_in_runs_that_end_at_the_same_steps_whatever_was_ready():
+    def reader_that_lacks(rows_at):
+        def take(may_wait):
+            if not may_wait and len(made_in) in rows_at:
+                return None
+            made_in.append(len(given))
+            return RowBatch(4, {"id": np.arange(4)})
+
+        made_in, given, ahead = [], [], SimpleNamespace(batch_bytes=0)
+        reader = SimpleNamespace(take=take, ahead=ahead, row=0, epochs=1, known_rows=10**6)
+        for batch in islice(loader.Batches(reader, Rules(1, 0, True), 0, 4, 0, 0), 64):
+            given.append(batch)
+        return set(made_in)
+
+    assert reader_that_lacks([]) == {0, 16, 32, 48}
+    assert reader_that_lacks([5, 37]) == {0, 5, 16, 32, 37, 48}
 
 
 def test_a_record_of_another_plan_version_is_refused():

@@ -42,14 +42,14 @@ class Batches:
         ahead.takes_spares = reader.epochs is not None
         self._making = self._make(reader.row // size, start_step)
         self._made: deque[Any] = deque()  # Each is a `RowBatch`, or the error that came in its place.
-        self._may_wait = True
+        self._may_wait, self._given = True, 0
 
     def __iter__(self) -> Iterator[Arrays]:
         made = self._made
         while made or self._make_several():
             if isinstance(batch := made.popleft(), Exception):
                 raise batch
-            self.rows, arrays = batch
+            (self.rows, arrays), self._given = batch, self._given + 1
             yield arrays
 
     def prepare(self) -> Arrays | None:
@@ -59,19 +59,23 @@ class Batches:
         return self._made[0].arrays if self._made and isinstance(self._made[0], RowBatch) else None
 
     def _make_several(self) -> bool:
-        """A step evicts this code from the caches, so the first batch costs far more than the next."""
+        """A step evicts this code from the caches, so the first batch costs far more than the next.
+
+        The runs end at multiples of a power of two, so that all ranks pay in the same steps.
+        """
         if not (first := next(self._making, None)):
             return False
         self._made.append(first)
         size = max(self._reader.ahead.batch_bytes, sum([each.nbytes for each in first.arrays.values()]), 1)
-        self._make_ready(min(MOST_AT_ONCE, MOST_BYTES_AT_ONCE // size) - 1)
+        run = min(MOST_AT_ONCE, 2 ** (MOST_BYTES_AT_ONCE // size // 2).bit_length())
+        self._make_ready(run - self._given % run - 1)
         return True
 
     def _make_ready(self, count: int) -> None:
         """Only of rows that are here. An error is kept until its batch is due."""
         self._may_wait = False
         try:
-            self._made.extend(takewhile(bool, islice(self._making, max(count, 0))))
+            self._made.extend(takewhile(bool, islice(self._making, count)))
         except Exception as error:
             self._made.append(error)
         self._may_wait = True
