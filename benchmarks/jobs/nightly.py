@@ -112,6 +112,8 @@ def main(stack: contextlib.ExitStack) -> None:
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
     parser.add_argument("--scatter", action="store_true", help="shuffle=True in place of blocks")
+    parser.add_argument("--pieces", type=int, default=0, help="call map_reduce, with pieces of so many rows")
+    parser.add_argument("--worker-slots", type=int, default=1)
     parser.add_argument("--peak", action="store_true", help="also report the most bytes stored or spilled")
     for field, kind in Size.__annotations__.items():
         parser.add_argument(f"--{field}", type=kind, help="instead of the size's")
@@ -120,6 +122,7 @@ def main(stack: contextlib.ExitStack) -> None:
     logs = nightly_logs(args.data, size.gb, args.seed)
     arguments = [str(logs), f"--workers={size.workers}", f"--epochs={args.epochs}"]
     arguments += ["--materialize"] * args.materialize + ["--scatter"] * args.scatter
+    arguments += [f"--pieces={args.pieces}", f"--slots={args.worker_slots}"]
     if args.size == "lake":
         from benchmarks.local_s3 import FIRST_DAY, TABLE, daily_files, local_s3  # It loads Polars.
 

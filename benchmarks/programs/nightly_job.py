@@ -75,7 +75,7 @@ def fit(
     gang: dl.Gang,
     epochs: int,
     batch_size: int,
-    has_pieces: bool = False,
+    piece_rows: int = 0,
     then: int = 0,
     is_traced: bool = False,
 ) -> dict:
@@ -96,8 +96,8 @@ def fit(
                 epoch_starts, generation, first_step = [clock()], gang.generation, gang.step
                 first_step_at = first_step_at or time.time()
             given = clock()
-            if has_pieces:
-                computed, sums = given, gang.map_reduce(sums_of, batch)
+            if piece_rows:
+                computed, sums = given, gang.map_reduce(sums_of, batch, piece_rows)
             else:
                 sums = model.backward(batch["x"], batch["y"])
                 computed = clock()
@@ -189,7 +189,7 @@ def rows_for(args: argparse.Namespace) -> dl.Dataset:
 
 
 def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.train) -> dl.Result:
-    function = partial(fit, epochs=args.epochs, batch_size=args.batch, has_pieces=args.pieces, then=args.then)
+    function = partial(fit, epochs=args.epochs, batch_size=args.batch, piece_rows=args.pieces, then=args.then)
     function = partial(function, is_traced=bool(args.trace))
     options = {"replicas": args.replicas, "shuffle": args.shuffle}
     return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
@@ -238,7 +238,14 @@ def main() -> None:
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
     parser.add_argument("--batch", type=int, default=512)
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
-    parser.add_argument("--pieces", action="store_true", help="call map_reduce in place of all_reduce")
+    parser.add_argument(
+        "--pieces",
+        type=int,
+        nargs="?",
+        const=512,
+        default=0,
+        help="call map_reduce, with pieces of so many rows",
+    )
     parser.add_argument(
         "--scatter", dest="shuffle", action="store_const", const=True, default="blocks", help="shuffle=True"
     )
