@@ -133,6 +133,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Barrier execution: how a gang starts, fails and starts again](barrier-execution.md)
 - [Restarting members: new processes, or the survivors](restarts.md)
 - [What a gang waits for when a machine is lost](machine-loss.md)
+- [A restart that overlaps its parts](early-start.md)
 - [Telling a hung rank from a slow one](stalls.md)
 - [A run keeps its ranks](sharing-slots.md)
 - [Going on with another size](resizing.md)

@@ -34,6 +34,8 @@ These figures are from the controller's state machine alone, with 300 live machi
 | With 20,000 past nodes | 60 s | 3.1 s |
 | The leader's CPU time to take over, with 20,000 dead nodes | 0.98 s | 0.39 s, which is decoding their records |
 | `status --json`, likewise | 6.9 MB | 0.44 MB |
+| `status --json` after 1,200 jobs with a saved run each | 1.7 MB, and growing | 0.45 MB |
+| The heap that each further such job keeps | 6.1 KB | 3.5 KB |
 
 `status` lists the 1,000 nodes that died last, and 200 of the runs whose jobs are forgotten. Such a run also drops its members' figures. Its record stays as long as its checkpoint does.
 A dead node is not forgotten by itself: it may hold a checkpoint that old records lack, and only an operator can say that it will not return.
