@@ -52,3 +52,11 @@ def test_a_run_that_outlasts_its_job_keeps_its_checkpoint_and_little_else(monkey
         gangs = bench.send(GetStatus(is_whole=True)).result().gangs
         assert [(gang.saved_step, len(gang.members)) for gang in gangs] == [(1, 0)] * 5 + [(1, 1)]
         bench.restart_controller()
+
+
+def test_a_status_that_waited_for_the_last_node_names_no_wait_for_nodes():
+    (bench := Bench()).program()
+    bench.restart_controller(reporting=["n0", "n1", "n2"])
+    answer = bench.send(GetStatus())
+    bench.register("n3")
+    assert answer.result().jobs[0].waiting_for is None

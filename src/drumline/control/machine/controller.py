@@ -260,7 +260,8 @@ class Controller:
         )
         if self._vouching.knows_job(job) and not is_held:
             return None
-        return self._awaited() or (self.backups.awaited if is_held else None)
+        awaited = self._awaited() if self._cluster.doubt or not self._membership.complete else None
+        return awaited or (self.backups.awaited if is_held else None)
 
     def _awaited(self) -> str | None:
         if self._is_current:
