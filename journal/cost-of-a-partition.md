@@ -23,3 +23,22 @@ So a node is now cut finely only if its partitions reach a function (`planner/cu
 so that no function's input depends on what else the query does. Runs of 0.7.0 keep their cuts, which their records hold.
 
 Choosing Polars' way of decoding gained nothing: `prefiltered`, its default, took 1.7 s, and the two others 2.0.
+
+## What is left
+
+For 3.3 GB, or 7 million rows, `benchmarks/preprocessing/nightly_formats.py` gave 0.92 of Polars' CPU from CSV and **1.73 from Parquet**, at a load of 55. The target was 1.4.
+The worst turns were 1.06 and 1.82. A profile at a far higher load, at which Polars took 13.6 s, puts the executors' 22.6 s here:
+
+| | Seconds |
+|---|---|
+| Polars' own kernels: decoding, the user's function, and the features | 11.1 |
+| The joins and the aggregation, for which Polars takes about 2 | About 2.4 |
+| Scattering, merging, encoding, digesting and storing the rows, which one process never does | About 3.4 |
+| All else, mostly each task's Python, with no line over 0.3 | About 5.7 |
+
+The driver and the node add 2.3. So the floor of this design, with its shuffle and its stored rows but with free tasks, is about 1.25.
+The rest is spread over 700 tasks, and each saving that was seen is under 3%:
+not comparing the keys of a join again where their codes are exact, not merging columns that the next step drops, and sampling an expansion once for each stage.
+
+**A job's fixed cost** is 0.25 s of CPU for the nightly plan, and 2.4 s for a private cluster and its first query. A program's first import of NumPy adds 2.2 s on 32 cores, in which
+OpenBLAS's new threads spin. That delays nothing, and only the user's own BLAS settings would change it, so it stays.

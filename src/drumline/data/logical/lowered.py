@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import polars as pl
 
-from drumline.data.logical.plan import Aggregate, ByRow, MapBatches, Plan, Select
+from drumline.data.logical.plan import Aggregate, ByRow, MapBatches, Plan
 from drumline.data.logical.recode import Recode
 from drumline.data.operators.steps import Constructor, Operation
 from drumline.data.sources.source import Source
@@ -40,10 +40,6 @@ class Project(ByRow):
         present = frames[0].collect_schema().names()
         positions = {name: at for at, name in enumerate(present)}
         return frames[0].select(pl.nth([positions[name] for name in self.names if name in positions] or 0))
-
-
-class Reshaped(Select):
-    """A drop or a rename, which would pass on a column that it does not name."""
 
 
 class Fence(Plan):

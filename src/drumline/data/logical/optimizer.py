@@ -5,7 +5,7 @@ import itertools
 import re
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from operator import is_not
@@ -20,7 +20,7 @@ from drumline.data.logical.expressions import column_names
 from drumline.data.logical.fences import with_fences
 from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.fingerprint import calls_function
-from drumline.data.logical.lowered import Project, Read, Reshaped
+from drumline.data.logical.lowered import Project, Read
 from drumline.data.logical.nested_splits import refuse_if_renamed, with_own_draws
 from drumline.data.logical.overflow import with_wide_windows
 from drumline.data.logical.plan import Plan, consumers, walk
@@ -42,7 +42,7 @@ planning = threading.Lock()  # Checks raise the process's recursion limit, which
 
 def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
     """A rewrite that alters blocks needs a new version of the query's record."""
-    plan = rebuild(with_wide_windows(_lower(plan)), _with_checked_arithmetic)
+    plan = rebuild(with_wide_windows(_lower(plan, _used_whole(plan, wanted))), _with_checked_arithmetic)
     plan = _prune(_push_filters(_scan_apart(with_fences(plan))), wanted)
     for node in walk(plan):
         mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
@@ -93,11 +93,11 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan) -> Plan:
+def _lower(plan: Plan, whole: set[Plan]) -> Plan:
     def lower(old: Plan, node: Plan) -> Plan:
         match node:
             case nodes.Scan():
-                return Read((), node.source)
+                return Read((), node.source, names_columns=old not in whole)
             case nodes.MapBatches(inputs=(rows,), follows_sort=True):
                 # Only one block keeps all keys whole, and the order too.
                 is_repeat = isinstance(rows, nodes.Repartition) and rows.is_repeat
@@ -136,7 +136,7 @@ def _as_select(node: nodes.Reshape) -> Plan:
     if before is None or not after or node.method not in ("drop", "rename"):
         return node
     sources = after if node.method == "drop" else before
-    return Reshaped(
+    return nodes.Select(
         node.inputs, tuple(_column(old).alias(new) for old, new in zip(sources, after, strict=True))
     )
 
@@ -255,11 +255,8 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
     order = list(walk(plan))
     wants: dict[Plan, Wanted] = {plan: _never_empty(plan, wanted)}
     narrowed: dict[Plan, tuple[dict[str, Any], list[Wanted]]] = {}
-    whole = {plan} if wanted is None else set[Plan]()  # Those of which any further column would be used.
     for node in reversed(order):
         changes, needs = _narrow(node, wants[node])
-        changes |= {"names_columns": True} if isinstance(node, Read) and node not in whole else {}
-        whole.update(_used_whole(node, needs, node in whole))
         needs = [_never_empty(child, need) for child, need in zip(node.inputs, needs, strict=True)]
         narrowed[node] = changes, needs
         for child, need in zip(node.inputs, needs, strict=True):
@@ -278,13 +275,22 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
     return rebuilt[plan]
 
 
-def _used_whole(node: Plan, needs: list[Wanted], is_whole: bool) -> Iterator[Plan]:
-    chooses = isinstance(node, nodes.Select | nodes.Aggregate) and not isinstance(node, Reshaped)
-    for child, need in zip(node.inputs, needs, strict=True):
-        if need is None or (is_whole and not chooses):
-            # A concat of unlike datasets has selected all that each has.
-            is_widened = isinstance(node, nodes.Concat) and isinstance(child, nodes.Select)
-            yield from (child, *child.inputs) if is_widened else (child,)
+def _used_whole(plan: Plan, wanted: Wanted) -> set[Plan]:
+    """The nodes of the user's plan of which any further column would be used too."""
+    whole = {plan} if wanted is None else set[Plan]()
+    for node in reversed(list(walk(plan))):
+        if isinstance(node, nodes.ComputedColumns | nodes.Aggregate):
+            own = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
+            needs = [column_names(own)]
+        else:
+            needs = needs_of(node, frozenset())
+        passes_on = node in whole and not isinstance(node, nodes.Select | nodes.Aggregate)
+        for child, need in zip(node.inputs, needs, strict=True):
+            if need is None or node.had_selector or passes_on:
+                # A concat of unlike datasets has selected all that each has.
+                is_widened = isinstance(node, nodes.Concat) and isinstance(child, nodes.Select)
+                whole.update([child, *child.inputs] if is_widened else [child])
+    return whole
 
 
 def _never_empty(node: Plan, wanted: Wanted) -> Wanted:
