@@ -4,7 +4,7 @@ import pytest
 
 from drumline.control.runs.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
-from drumline.protocol.move_messages import EndReplica, LeaseReplica, MoveRefusedError
+from drumline.protocol.move_messages import EndReplica, IdleSlots, LeaseReplica, MoveRefusedError, Survey
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -35,6 +35,17 @@ class Copied:
 
     def status(self):
         return self.bench.status().gangs[0]
+
+
+def test_a_gang_is_offered_its_own_slots_and_the_free_ones():
+    gang = Copied()
+    admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None)
+    own = IdleSlots(gang.program.caller, gang.run.id, [lease.node for lease in gang.first])
+    assert [offer.slots for offer in gang.program.call(Survey(admission))] == [2] * 5
+    assert sum(gang.program.call(own).values()) == 2 * len(set(own.nodes)) - 4
+    (other := gang.bench.program()).admit(other.open_run(6, "other")).result()
+    assert sum(offer.slots for offer in gang.program.call(Survey(admission))) == 4
+    assert not any(gang.program.call(own).values())
 
 
 def test_a_copy_gets_one_other_node_and_takes_the_place_of_its_twin():

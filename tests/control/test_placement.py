@@ -39,6 +39,25 @@ def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
     assert set(members(place(GangNeeds(256), machines(48, cores=8))).values()) == {8}
 
 
+def test_a_wish_is_met_in_its_order_and_the_fastest_other_node_stands_in():
+    nodes, wish = machines(6), [("n04", 4, 4), ("n01", 2, 2), ("n02", 2, 2)]
+    nodes[5] = replace(nodes[5], slowness=0.8)
+
+    def placed(**needs):
+        return list(members(place(GangNeeds(8, processor="", wish=wish, **needs), nodes)).items())
+
+    assert placed() == [("n04", 4), ("n01", 2), ("n02", 2)]
+    assert placed(troubled={"n04"}) == [("n05", 4), ("n01", 2), ("n02", 2)]
+    nodes[2] = replace(nodes[2], processor="another")
+    assert placed()[-1] == ("n05", 2)
+
+
+@pytest.mark.parametrize(("fewest", "count"), [(4, 1), (None, 2)])
+def test_a_wish_shares_slots_only_if_the_gang_may(fewest, count):
+    needs = GangNeeds(8, processor="", fewest=fewest, wish=[("n01", 8, 4)])
+    assert len(members(place(needs, machines(2)))) == count
+
+
 def test_a_gang_with_replicas_leaves_room_for_each_twin():
     assert set(members(place(GangNeeds(40), machines(11, cores=8))).values()) == {4}
     assert set(members(place(GangNeeds(40, replicas=2), machines(11, cores=8))).values()) == {8}

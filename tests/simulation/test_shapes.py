@@ -1,11 +1,16 @@
 """The policy for a gang's shape, on the model of uneven machines."""
 
+import random
 from collections import Counter
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from drumline.protocol.move_messages import Offer
+from drumline.training.driver.replicas.timing import Times
+from drumline.training.driver.shape.forecast import Limits, Seat
+from drumline.training.driver.shape.policy import Outlook, Policy, Replace, Teams
 from tests.simulation.shapes import SETTINGS, Night
 
 STILL = {"drift": 0, "uneven": 0}
@@ -37,6 +42,40 @@ def test_tries_become_rare_and_cost_under_a_fiftieth_of_the_run():
     assert gang.mean_step_s() < 1.02 * gang.present_s()
     restarts = Counter(at_s // 1800 for at_s, _ in gang.restarts)
     assert restarts[0] and restarts[2] + restarts[3] <= 4
+
+
+@pytest.mark.parametrize("seed", range(36, 50))
+def test_no_figures_make_it_raise_or_wish_for_another_count_of_ranks(seed):
+    """An error in the policy would end the run. Offers come and go, and times are zero or wild."""
+    draw, nodes = random.Random(seed), [f"n{each}" for each in range(6)]
+    policy, hosts = Policy(Limits(1, draw.choice([0, 4]), draw.choice([0, 2]))), draw.choice([1, 6])
+    policy.is_checked, seats, offers, wild = True, [], {}, [0, 1e-7, 0.001, 0.01, 0.01, 0.1, 30]
+    for now_s in range(600):
+        if not seats or (policy.restart_for and draw.random() < 0.5) or draw.random() < 0.005:
+            assert sum(ranks for _, ranks, _ in policy.wish) in (0, 6)
+            shape = Counter(draw.choices(nodes[: draw.randint(1, 6)], k=6)).items()
+            seats = [Seat(*each[:2]) for each in (policy.wish if draw.random() < 0.8 else ()) or shape]
+            policy.begin(draw.choice([1, 1, 2]), 4)
+            times, steps, seconds = dict.fromkeys(range(len(seats)), Times()), 0, 0
+        if not now_s % 40 or not steps:
+            paces = [(draw.choice(wild), draw.choice(wild)) for _ in nodes]
+            step_s, some = draw.choice(wild[1:-1]), draw.sample(range(6), draw.randint(0, 6))
+            offers = {nodes[n]: Offer(nodes[n], str(n % hosts), draw.choice([1, 2, 8])) for n in some}
+        more = draw.choice([0, 1, 1, 1, 1]) * round(1 / step_s)
+        steps, seconds = steps + more, seconds + 1
+        times = {
+            t: e.plus(Times(more, more * paces[t][0], more, more * paces[t][1])) for t, e in times.items()
+        }
+        outlook = Outlook(now_s, steps, seconds, offers, draw.choice([None, 0, 1e5, 1e5]), 0, 1, 4)
+        teams = Teams(times, list(times), (), draw.random() > 0.01, hosts > 1)
+        for order in policy.look(outlook, list(seats), teams):
+            if isinstance(order, Replace) and order.node and draw.random() < 0.5:
+                policy.on_race_lost(order.team, order.node, draw.choice(wild))
+            elif isinstance(order, Replace) and order.node:
+                seats[order.team], times = (
+                    seats[order.team]._replace(node=order.node),
+                    times | {order.team: Times()},
+                )
 
 
 def test_a_short_run_cannot_afford_a_restart():

@@ -94,7 +94,7 @@ class Moves:
         if not (gang.is_live(admission.after) and gang.members):
             return []
         own, kinds = gang.slots_by_machine(), self._membership.measurements.processors
-        _, usable, centre = self._survey(gang, admission, 0, admission.crashing)
+        _, usable, centre = self._survey(gang, admission, 0, [*admission.crashing, *self._membership.quiet()])
         kind = self._membership.measurements.kind_of(held.lease.node for held in gang.members.values())
         higher = self._pools.held_above(self._pools.priority_of(gang.record.job))
         is_wanted = self._queue.could_use(self._table.firm)
@@ -169,9 +169,11 @@ class Moves:
         if not (usable := [node for node in usable if node.id != twin.id and node.processor == kind]):
             raise MoveRefusedError(TOO_FEW_SLOTS)
 
-        def preference(node: Candidate) -> tuple[int, bool, bool, float]:
+        quiet = self._membership.quiet()
+
+        def preference(node: Candidate) -> tuple[bool, int, bool, bool, float]:
             turn_s = node.work_s(TYPICAL_LOAD, ranks) + node.round_trip_s(centre)
-            return -min(node.room, ranks), node.host == twin.host, node in own, turn_s
+            return node.id in quiet, -min(node.room, ranks), node.host == twin.host, node in own, turn_s
 
         return self._table.machines[min(usable, key=preference).id]
 

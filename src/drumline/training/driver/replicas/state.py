@@ -158,6 +158,8 @@ class ReplicasState:
         if any(team.second or team.must_leave for team in self.teams):
             self._troubled_s = self._now_s
         are_timed = not (tick.lacks_rows or any(team.waiting for team in self.teams))
+        if self._is_ending:
+            self._policy.restart_for = ""
         if self._is_ending or not self._has_stepped:
             return
         has_room = are_timed and self._now_s >= self._no_room_until_s
@@ -372,7 +374,7 @@ class ReplicasState:
         if replica is team.leader:  # Each district's first hub times its teams.
             for id, arrivals in progress.arrivals.items():
                 if found := self._find(id):
-                    timed = Times(0, 0, arrivals.count, arrivals.turn_s, arrivals.held_s)
+                    timed = Times(0, 0, arrivals.count, arrivals.turn_s)
                     found[1].times = found[1].times.plus(timed)
         if replica.holds_appends and replica.alone_since is not None:
             self._review_appends(replica, replica.alone_since)

@@ -36,7 +36,6 @@ class Times(NamedTuple):
     own_s: float = 0
     turns: int = 0
     turn_s: float = 0
-    held_s: float = 0
     rows_s: float = 0  # Of `own_s`, what the mean member waited for rows.
     queued_s: float = 0  # What it waited for a core. Only without relays, whose `own_s` includes that.
 

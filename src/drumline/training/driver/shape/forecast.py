@@ -197,6 +197,7 @@ class Forecast:
                 bonus = BETTER if node in self.shape else 1
                 options[node] = sizes, [bonus * self.turn_s(node, size) for size in sizes]
         limit_s = min((turns_s[0] for _, turns_s in options.values()), default=math.inf)
+        limit_s = max(limit_s, self._step_s / 100)
         while limit_s < 2 * self._step_s:
             fitting = [
                 (-sizes[count - 1], turns_s[count - 1], node)

@@ -47,7 +47,7 @@ class Ledger:
         earlier, for_s = self._nodes.get(node, _NONE), FIRST_TRUST_S
         if min(standing.work_s, earlier.value) > SLOW:
             for_s = min(max(earlier.for_s * (1 if earlier.holds(self.now_s) else 2), for_s), LONGEST_S)
-        self._nodes[node] = _Entry(standing.work_s, self.now_s, for_s, standing.far_s)
+        self._nodes[node] = _Entry(max(standing.work_s, 0.01), self.now_s, for_s, standing.far_s)
 
     def doubt_nodes(self) -> None:
         self._nodes = {node: each._replace(for_s=RECENT_S) for node, each in self._nodes.items()}

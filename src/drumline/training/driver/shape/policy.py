@@ -116,8 +116,9 @@ class Policy:
     def begin(self, least: int, sharing: int) -> None:
         """A generation begins. If that is not by this policy's order, any trial is void."""
         self.limits = replace(self.limits, least=least, most=max(least, self.limits.most), sharing=sharing)
-        if self._trial and not self.restart_for:
-            self.most, self._trial = self._trial.home[1], None
+        if (trial := self._trial) and not self.restart_for:
+            self.spent_s += self._now.restart_s * (trial.most == trial.home[1])
+            self.most, self._trial = trial.home[1], None
         self.spells, self.restart_for, self._seats = Spells(), "", ()
 
     def on_race_lost(self, team: int, node: str, slowness: float) -> None:
@@ -139,9 +140,11 @@ class Policy:
             self.spells.interrupt()
         if self.restart_for:
             if now.now_s > self._ordered_s + ORDER_STANDS_S:
-                self.restart_for, self.wish, self._trial = "", [], None
-                self.is_checked = False
-            return []
+                self.restart_for, self.wish, self._trial, self.is_checked = "", [], None, False
+                self._out.append(
+                    Tell("shape kept", "stays where it is, since it could not save a checkpoint")
+                )
+            return self._out
         if seats != self._seats and self.wish and not self._trial:
             self._follow(seats)
         self._seats = seats

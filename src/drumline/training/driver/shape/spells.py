@@ -43,7 +43,7 @@ class Spells:
             self.steps_s.append((seconds - last.seconds) / (steps - last.steps))
         if last and self._marks:
             calls = max(each.calls - last.times[team].calls for team, each in times.items())
-            self._calls = KEPT_SHARE * self._calls + calls
+            self._calls = KEPT_SHARE * self._calls + max(calls, 0)  # A lone team may have moved.
             self._steps = KEPT_SHARE * self._steps + steps - last.steps
             self.count += 1
         self._last = mark

@@ -32,6 +32,7 @@ class Steering:
         self._run, self._session, self._policy = run, run.session, run.policy
         self._name, self._generation = leases[0].pool, leases[0].generation
         self._least = max(lease.slots for lease in leases)
+        run.progress.shape = run.progress.shape if self._policy.restart_for else None
         self._policy.begin(self._least, most_sharing(self._session.nodes.values(), self._least))
         chosen = sum(room for *_, room in self._policy.wish)
         self._is_cramped = sum(bool(lease.slots) for lease in leases) not in (len(leases), chosen)
