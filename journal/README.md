@@ -113,6 +113,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Questions about the step that only real machines answer](step-on-machines.md)
 - [The step between machines, against its floor](the-steps-floor.md)
 - [What a member's step costs, and what exists once](member-tidying.md)
+- [A step pays only for what it uses](step-listeners.md)
 - [One meaning for "piece", "replica" and "copy"](one-name-each.md)
 - [A gang's idle cores](cores.md)
 - [Sharing a node's work in pieces](pieces.md)
