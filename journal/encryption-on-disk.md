@@ -32,7 +32,14 @@ These are three alternating runs of each on a busy host, with a load of 100 to 2
 | Looking up 100,000 rows of 16 floats in a saved table's copy, in ms | 6.5, 5.1, 9.7 | 14.9, 14.5, 14.0 |
 | The nightly job and its cluster, in s | 37.4, 25.8, 26.3 | 26.7, 26.6, 25.1 |
 
-The last row is `benchmarks.jobs.nightly --gb 0.25 --nodes 2 --slots 1 --workers 2 --memory 32MB --epochs 2`, with its warm-up. It spills, and all six runs ended with the same weights. The first also generated the logs. The cost is lost in the noise at this size. `host` and `tight` have not been timed yet.
+The last row is `benchmarks.jobs.nightly --gb 0.25 --nodes 2 --slots 1 --workers 2 --memory 32MB --epochs 2`, with its warm-up. It spills, and all six runs ended with the same weights. The first also generated the logs. The cost is lost in the noise at this size.
+
+It is lost in the noise at 8 GB too. These are three alternating runs of `benchmarks.jobs.nightly` on a quiet host of 32 cores, as the parent of 89a98d46 / that commit. All ended with the same weights.
+
+| Seconds | `host` | `tight` |
+|---|---|---|
+| To the first step | 4.2 / 3.5, 3.5 / 3.6, 3.6 / 3.7 | 3.9 / 3.5, 3.6 / 3.8, 3.6 / 3.6 |
+| In all | 63.7 / 48.6, 50.9 / 52.6, 52.7 / 57.8 | 55.5 / 49.0, 52.5 / 50.4, 52.2 / 53.2 |
 
 The cipher takes 8 MB in a daemon, of which 1.8 MB is private. A node loads it when it first seals something.
 

@@ -26,7 +26,15 @@ Its reader deals them into 65,536 random piles, [2¹⁸ rows at a time](bugs/sca
 | `"blocks"` | 9.5 | 8.0 | 9.3 |
 | `True` | 10.7 | 9.1 | 9.4 |
 
-That is 9% more in all, and 13% in the worst pair. The sizes `host` and `tight` have not been timed. For those, give that script `--size`, or compare `benchmarks.jobs.nightly` with and without `--scatter`.
+That is 9% more in all, and 13% in the worst pair. It did not hold at 8 GB. These are three alternating runs on a quiet host of 32 cores, at 48555ec5, as `"blocks"` / `True`:
+
+| | `host` | `tight` |
+|---|---|---|
+| CPU seconds to make the rows, with that script's `--size` | 63.0 / 86.2, 61.4 / 77.0, 61.1 / 76.3 | 65.8 / 87.9, 65.7 / 87.1, 65.1 / 84.7 |
+| Seconds to the first step of `benchmarks.jobs.nightly`, without and with `--scatter` | 3.7 / 4.3, 3.5 / 4.1, 3.3 / 4.2 | 3.6 / 5.4, 3.4 / 4.9, 3.5 / 4.7 |
+| Seconds for that whole job | 57.8 / 60.0, 50.5 / 47.6, 52.8 / 52.0 | 56.2 / 51.8, 50.1 / 50.2, 54.6 / 48.3 |
+
+So it cost 25 to 37% more CPU time, where the aim was 20%. The planner estimates a `select` by its number of columns, and the job's last one joins 16 into an array. The estimate was a quarter of the rows' size, so the buckets were too large, and a second pass followed. The scatter now counts an array by its items. Other shuffles do not, since that would change their blocks.
 
 ## What failed
 

@@ -131,3 +131,13 @@ def test_a_resume_cannot_change_the_way_of_mixing():
 def test_an_unknown_way_is_refused():
     with pytest.raises(ValueError, match="shuffle must be"):
         labels_by_step(dl.range(1), shuffle="block")
+
+
+def test_buckets_are_counted_for_an_arrays_whole_width_or_a_second_pass_would_follow(monkeypatch):
+    count, estimates = sizes.bucket_count, []
+    monkeypatch.setattr(
+        sizes, "bucket_count", lambda size, *rest: estimates.append(size) or count(size, *rest)
+    )
+    rows = dl.range(1000).select(x=pl.concat_arr([(c("id") + at).cast(pl.Float32) for at in range(64)]))
+    dl.train(lambda gang: [0 for _ in gang.epochs(1)], rows, workers=1)
+    assert estimates == [pytest.approx(1000 * 64 * 4, 0.1)]

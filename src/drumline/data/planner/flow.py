@@ -92,6 +92,7 @@ class Flow:
     may_grow: bool = False  # The estimate may be far too low.
     estimated_rows: int | None = None  # Known only if both estimates come from the rows, or a sample of them.
     properties: Properties = field(default_factory=Properties)  # Of the last node that was planned.
+    widening: float = 1  # Of its mean column, by the types. The estimate only counts the columns.
     stored: "StoredBlocks | None" = None  # If the flow only reads these blocks.
 
     @property

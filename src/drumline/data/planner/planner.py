@@ -385,7 +385,15 @@ def _by_row(node: Plan, flow: Flow, after: pl.Schema | None, step: Step) -> Flow
         unchanged=(after or ()) if isinstance(node, Project | nodes.Filter | Split) else (),
         estimated_bytes=estimate // FILTER_GUESS if isinstance(node, nodes.Filter) else estimate,
         may_grow=flow.may_grow or node.operator in ("explode", "with_columns", "select"),
+        widening=flow.widening * (_mean_width(after) / _mean_width(before) if before and after else 1),
     )
+
+
+def _mean_width(schema: pl.Schema) -> float:
+    """An array counts as the bytes of its items, and any other column as 8."""
+    arrays = [dtype for dtype in schema.values() if isinstance(dtype, pl.Array)]
+    of_arrays = sum(max(pl.Series([None], dtype=dtype).estimated_size(), 8) for dtype in arrays)
+    return (of_arrays + 8 * (len(schema) - len(arrays))) / len(schema)
 
 
 def _by_group(

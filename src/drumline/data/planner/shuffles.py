@@ -110,6 +110,7 @@ class ShufflePlanner:
     async def scatter(self, flow: Flow, seed: int) -> Flow:
         """The same rows in a random order, so that any run of them is a fair sample of all."""
         route, reader_of = partial(scattering.to_any_bucket, seed), partial(scattering.ReadMixed, seed)
+        flow = replace(flow, estimated_bytes=int(flow.estimated_bytes * max(flow.widening, 1)))
         # A second pass is a second copy, so rows of an unknown size get a bucket for each partition.
         fewest = 1 if self.is_coarse else min(flow.partitions, sizes.MAX_FAN_OUT)
         [shuffle], factor = await self._first_passes({"shuffle": (flow, route)}, True, fewest)
