@@ -86,11 +86,11 @@ class Stores:
         finally:
             answer.cancel()
 
-    async def unless_quiet(self, node: str, work: Coroutine[Any, Any, R]) -> R:
-        """For what another node can do as well. Raises `ConnectionLostError` once this one is quiet."""
+    async def unless_quiet(self, node: str, work: Coroutine[Any, Any, R], is_patient: bool = False) -> R:
+        """Raises `ConnectionLostError` once the node is quiet, or if it `is_patient`, given up as well."""
         answer = self._session.spawn_unchecked(work)
         while not (await asyncio.wait([answer], timeout=QUIET_LOOK_S))[0]:
-            if node in self._quiet:
+            if node in self._quiet and not (is_patient and self.is_in_use(node)):
                 raise ConnectionLostError(f"node {node} is quiet")
         return answer.result()
 
@@ -267,7 +267,8 @@ class Stores:
 
     async def _adopt_from(self, node: str, prefix: str) -> None:
         with contextlib.suppress(Error):
-            self._offer(node, await self.ask(node, ListObjects(prefix)), with_seconds=True)
+            listed = await self.unless_quiet(node, self.ask(node, ListObjects(prefix)), is_patient=True)
+            self._offer(node, listed, with_seconds=True)
 
     async def _list_objects(self, node: str) -> list[ObjectInfo]:
         return await self.ask(node, ListObjects(self._prefix)) if self._stages else []
