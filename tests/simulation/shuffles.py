@@ -3,6 +3,7 @@
 `python -m tests.simulation.shuffles` compares the designs of journal/stashes.md.
 """
 
+import contextlib
 import itertools
 import statistics
 import sys
@@ -203,22 +204,30 @@ def without_doubling():
     return mock.patch.object(stragglers, "LONG_S", sys.maxsize)
 
 
-DESIGNS = {
-    "no stashes, at the verdict": (without_stashes, 3.3),
-    "no stashes, when quiet": (without_stashes, 0.8),
-    "stashes, at the verdict": (mock.MagicMock, 3.3),
-    "stashes, when quiet": (mock.MagicMock, 0.8),
-    "stashes of any size": (lambda: mock.patch.object(stashes, "STORE_SHARE", 1000), 0.8),
+def with_any_room():
+    return mock.patch.object(stashes, "STORE_SHARE", sys.maxsize)
+
+
+DESIGNS = {  # What each lacks, and when it learns of a loss.
+    "as in 0.7.0": ([without_stashes, without_doubling], 3.3),
+    "only early notice": ([without_stashes, without_doubling], 0.8),
+    "only stashes": ([without_doubling], 3.3),
+    "only doubling": ([without_stashes], 3.3),
+    "notice and stashes": ([without_doubling], 0.8),
+    "all three": ([], 0.8),
+    "all three, and stashes of any size": ([with_any_room], 0.8),
 }
 
 
 def compare(shape, intervals_s, seeds):
     clean_s = Night(shape, 0).run(10_000)
     print(f"{shape}: {clean_s:.0f} s when clean")
-    for every_s, (name, (design, notice_s)) in itertools.product(intervals_s, DESIGNS.items()):
-        with design():
+    for every_s, (name, (patches, notice_s)) in itertools.product(intervals_s, DESIGNS.items()):
+        with contextlib.ExitStack() as design:
+            for patch in patches:
+                design.enter_context(patch())
             nights = [Night(shape, seed, every_s, notice_s) for seed in seeds]
-            times = sorted(night.run(10 * clean_s) or float("inf") for night in nights)
+            times = sorted(night.run(max(600, 6 * clean_s)) or float("inf") for night in nights)
         maps = statistics.median(night.runs["scan"] for night in nights) / shape.maps
         print(
             f"every {every_s} s, {name}: {statistics.median(times):.0f} s, and {times[-1]:.0f} at worst. "
@@ -228,5 +237,5 @@ def compare(shape, intervals_s, seeds):
 
 
 if __name__ == "__main__":
-    compare(STORM, (10, 5, 3), range(21))
-    compare(SIXTH, (30, 10, 5), range(3))
+    compare(STORM, (10, 5, 3), range(11))
+    compare(SIXTH, (30, 10), range(3))

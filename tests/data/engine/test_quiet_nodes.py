@@ -73,6 +73,20 @@ def test_the_last_long_tasks_run_twice_only_while_machines_keep_being_lost(secon
     assert len(world.runs) == (6 if is_churning and seconds > 1 else 4), "a quarter of the slots stay free"
 
 
+@pytest.mark.parametrize("writes", [False, True])
+def test_so_do_those_that_make_a_gangs_input_again(writes):
+    (world := World()).scheduler.demand("query", world.scan, range(16))
+    world.settle()
+    world.scan.durations.extend([5] * 31)
+    world.pairs.is_urgent, world.scan.writes_files = True, writes
+    world.scheduler.demand("query", world.pairs, range(16))
+    world.scheduler.outputs_lost(world.scan.holders[3], [(world.scan, 3)])
+    for _ in range(3):
+        world.decide()
+        world.scheduler.tick(world.now)
+    assert world.runs[16:] == [("scan", 3)] * (1 if writes else 2)
+
+
 NEVER_A_VERDICT = """
 import sys
 if "drumline.control" in sys.orig_argv:

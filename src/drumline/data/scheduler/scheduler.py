@@ -12,7 +12,7 @@ from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, stages_read_by
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stashes import Stashes
-from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, is_worth_doubling, patience_s
+from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, is_long, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
 from drumline.runtime.nodes.health import NodeHealth, Setback, Trouble
 
@@ -124,7 +124,7 @@ class Scheduler:
         self._seeks_other_node = False  # A task waits for an executor on a node that has none.
         self._measured_at = 0.0  # When a stage last ran that others may follow.
         self._overdue: list[TaskId] = []
-        self._at_risk: list[TaskId] = []  # Long tasks with one attempt, while machines keep being lost.
+        self._at_risk: list[TaskId] = []  # Tasks that idle slots run a second time, without being late.
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
         self._quiet: dict[str, list[TaskId]] = {}  # By node: its outputs whose second copies stand in.
@@ -542,10 +542,16 @@ class Scheduler:
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}
-        long = set(filter(is_worth_doubling, running)) if self._health.is_churning(now) else ()
-        self._at_risk = (
-            [task for task, by in self._attempts.items() if task[0] in long and len(by) == 1] if long else []
-        )
+        self._at_risk = self._worth_doubling(running, now)
+
+    def _worth_doubling(self, running: set[Stage], now: float) -> list[TaskId]:
+        """A loss would have a long task begin again. And a gang waits for the slowest of each stage of a repair."""
+        is_churning = self._health.is_churning(now)
+        if self.cramped or not (is_churning or self._feeds_gang()):
+            return []
+        long = set(filter(is_long, running))
+        alone = (task for task, by in self._attempts.items() if task[0] in long and len(by) == 1)
+        return [(stage, task) for stage, task in alone if is_churning or stage.outputs[task]]
 
     def _longest_idle_s(self, running: set[Stage], now: float) -> float:
         if any(stage.unknown and not stage.is_urgent for stage in running & self._stages):
@@ -597,7 +603,7 @@ class Scheduler:
         return effects
 
     def _double(self, now: float) -> None:
-        """All wait for a stage's last tasks, and a loss would have one begin again. The newest go first."""
+        """The newest first, since those have the longest to go."""
         free = self.slots - self._running.total() - self.slots // FREE_SHARE
         alone = [task for task in self._at_risk if len(self._attempts.get(task, ())) == 1]
         self._at_risk = self._race(alone[::-1][: max(free, 0)], now)[::-1]

@@ -10,7 +10,7 @@ from drumline.data.scheduler.stage import Stage
 OVERDUE_FACTOR = 4
 OVERDUE_S = 1.0
 OVERDUE_WITHOUT_PEERS_S = 10.0
-LONG_S = 2.0  # A shorter task is done again in little more than it takes to notice its loss.
+LONG_S = 1.0  # A shorter task is done again in little more than it takes to notice its loss.
 # A node is slow if most of its latest tasks were, so that one large task does not make it so.
 SLOW_FACTOR = 2.5
 SLOW_BY_S = 0.02
@@ -46,8 +46,8 @@ class Stragglers:
         self.paces.pop(node, None)
 
 
-def is_worth_doubling(stage: Stage) -> bool:
-    """A function that writes would have to run once more after its race."""
+def is_long(stage: Stage) -> bool:
+    """Whether a second attempt can pay. A function that writes would run once more after its race."""
     return bool(stage.durations) and statistics.median(stage.durations) > LONG_S and not stage.writes_files
 
 
