@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Where the night's time goes, at 40 TB](where-the-time-goes.md)
 - [What the first step of `night` waited for](first-step.md)
 - [The night under churn](storm.md)
+- [Turning from a quiet node before any verdict](quiet-nodes.md)
 - [Real machines: what the network changed](real-machines.md)
 - [What limited one host at 1,000 nodes, and what leaked in an hour](scaling.md)
 - [Start-up, and four figures that seemed worse than 0.2.0's](start-up.md)
@@ -76,6 +77,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The shuffle: an index inside each map output, merged on its node](shuffle.md)
 - [The shuffle at a terabyte: two passes, compressed](two-pass-shuffle.md)
 - [The shuffle at 40 TB: bucket by bucket](shuffle-by-bucket.md)
+- [A shuffle that goes on without copies](stashes.md)
 - [Packing a shuffle's pieces by bits](bit-packing.md)
 - [After the shuffle: local tasks, few groups and the driver](after-the-shuffle.md)
 - [The object store: who gives way when it is full](object-store.md)

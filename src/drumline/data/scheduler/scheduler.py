@@ -545,7 +545,7 @@ class Scheduler:
         self._at_risk = self._worth_doubling(running, now)
 
     def _worth_doubling(self, running: set[Stage], now: float) -> list[TaskId]:
-        """A loss would have a long task begin again. And a gang waits for the slowest of each stage of a repair."""
+        """A loss would have a long task begin again, and a gang waits for a repair's slowest tasks."""
         is_churning = self._health.is_churning(now)
         if self.cramped or not (is_churning or self._feeds_gang()):
             return []
