@@ -17,3 +17,5 @@ The storm with one every 5 s was run again twice, with 0.5 GB of logs on four bu
 No copy helps work that takes longer than its machine lives, such as a long task or a gang's start. Failing the job was rejected, since it ends by itself once the churn does.
 
 **Tests.** `tests/control/test_standstill.py`. The expected failure in `tests/data/engine/test_churn_copies.py` shows the simplest form, with one task.
+
+[Stashes](../stashes.md) have since let that storm end, with the clean run's bits.
