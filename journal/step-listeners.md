@@ -84,7 +84,7 @@ The bits never depended on who computes a piece, so a member may change its slot
 
 - A piece has one thread whenever the *upper* bound is above one. The function may have raised its own threads.
 - A batch that was shelved for the node's members stays theirs, even if helpers have come since.
-- Every check also runs the helpers' probe of 8 rows. A function may keep scratch space for each length, and the ranks compare that.
+- Every check also runs the helpers' probe of 8 rows. A function may keep scratch space for each length, and the ranks compare that. One that can have no helpers is spared, since another length would change compiled kernels.
 
 ## The program's CPU beside 256 ranks
 

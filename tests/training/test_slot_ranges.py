@@ -1,9 +1,11 @@
 """With a range of slots, the bits do not depend on how many each rank has, or on when that changes."""
 
+import os
 import random
 from functools import partial
 
 import numpy as np
+import polars as pl
 import pytest
 from msgspec.structs import replace
 from threadpoolctl import threadpool_info, threadpool_limits
@@ -79,3 +81,20 @@ def test_a_piece_has_one_thread_even_on_one_slot(connected, ordered):
 
     ordered()
     assert dl.train(fit, workers=1).values == [(1, 1, 2)]
+
+
+def test_a_function_that_can_have_no_helpers_is_given_no_other_lengths(connected, ordered):
+    """Compiled code is one, and another length would change its kernels."""
+
+    def fn(piece):
+        os.environ["LENGTHS"] += f" {len(piece['x'])}"
+        return np.array([pl.Series(piece["x"]).sum()])
+
+    def fit(gang):
+        os.environ["LENGTHS"] = ""
+        for _ in range(3):
+            gang.map_reduce(fn, {"x": np.ones(100)}, 25)
+        return set(os.environ["LENGTHS"].split())
+
+    ordered()
+    assert dl.train(fit, workers=1).values == [{"25"}]

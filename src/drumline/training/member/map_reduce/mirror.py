@@ -209,6 +209,13 @@ class Mirror:
         return array if type(array) in (cls, np.ndarray) else cls(array, requires_grad=False)
 
 
+def can_be_mirrored(fn: Any, most_bytes: int) -> bool:
+    try:
+        return bool(Mirror(fn, most_bytes))
+    except (UnmirroredError, OSError):
+        return False
+
+
 class _Pickler(pickle.Pickler):
     """Names the known objects, and takes only those new ones that it can make again exactly."""
 

@@ -33,6 +33,7 @@ from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
 from drumline.training.member.carried.baseline import is_same
 from drumline.training.member.map_reduce.constants import code_of, constants_of
 from drumline.training.member.map_reduce.helpers import Helpers
+from drumline.training.member.map_reduce.mirror import can_be_mirrored
 from drumline.training.member.map_reduce.one_thread import one_thread
 from drumline.training.member.map_reduce.purity import Findings, Purity, Rows
 from drumline.training.member.map_reduce.reach import MOST_BYTES, MOST_RESULTS, UNKNOWN, Reach
@@ -186,7 +187,7 @@ class MapReduce:
             piece = {column: values[:length] for column, values in batch.items()}
             with self._seeds, self._one_thread():
                 scratch = self.purity.check(fn, partial(self._try_out, fn), piece, found)
-            if self._bounds[0] < self._bounds[1]:
+            if self._bounds[0] < self._bounds[1] and can_be_mirrored(fn, _most_sent(found)):
                 # A function may keep scratch space for each length, and those with helpers will have this.
                 with one_thread():
                     self._answer_to(name, fn, self._probe_of(name, batch, length))
@@ -241,9 +242,7 @@ class MapReduce:
         (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
         probe = self._probe_of(name, batch, length)
         order = pickle.dumps((probe, self._tensors, call.key, task := (shelf, form, piece_rows, terms)))
-        is_helped = count > 1 and helpers.begin(
-            call.fn, order, MOST_BYTES + MOST_RESULTS * found.result_bytes
-        )
+        is_helped = count > 1 and helpers.begin(call.fn, order, _most_sent(found))
         try:
             _check_unchanged(batch, digest)
             found.inputs.note_call(self.purity.roots(call.fn), found.result_bytes)
@@ -420,6 +419,10 @@ def _constants(fn: Function, found: Findings, piece_rows: int) -> dict[str, Any]
     for each in found.scratch_constants:
         constants.pop(each, None)
     return constants
+
+
+def _most_sent(found: Findings) -> int:
+    return MOST_BYTES + MOST_RESULTS * found.result_bytes
 
 
 def _shelf_of(epoch: int, index: int) -> Shelf:
