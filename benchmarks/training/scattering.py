@@ -1,6 +1,7 @@
 """The CPU time that making the nightly job's rows takes with each way of shuffling, in alternating runs."""
 
 import argparse
+import contextlib
 import sys
 import time
 from pathlib import Path
@@ -15,8 +16,10 @@ from benchmarks.jobs.nightly import SIZES
 def cpu_s() -> float:
     """Of this program and the nodes, with their living and ended workers."""
     nodes = [psutil.Process(node["pid"]) for node in status()["nodes"]]
-    processes = [each for node in nodes for each in (node, *node.children(recursive=True))]
-    return time.process_time() + sum(sum(each.cpu_times()[:4]) for each in processes)
+    while True:
+        with contextlib.suppress(psutil.NoSuchProcess):  # Its time has just gone to its parent.
+            processes = [each for node in nodes for each in (node, *node.children(recursive=True))]
+            return time.process_time() + sum(sum(each.cpu_times()[:4]) for each in processes)
 
 
 def count_batches(gang: dl.Gang) -> int:
