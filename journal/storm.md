@@ -41,6 +41,5 @@ So the paces are rough, and those over 100% are noise. Every run that finished h
 | A job that takes ever more memory. Its first step already came twice as late, before that job began | 52%, with no restart | 58% | 90% |
 
 In all but the full disks, nodes imported their libraries again for each new gang, as those with stores under 128 MB do. A restart then took up to 10 s on the loaded host. The benchmark's hook against that [took effect only later](early-start.md#where-the-time-went).
-In all but the full disks, nodes imported their libraries again for each new gang, as those with stores under 128 MB do. A restart then took up to 10 s on the loaded host. The benchmark now keeps them warm.
 
 [Quiet nodes](quiet-nodes.md) and [stashes](stashes.md) have what came of this.

@@ -1,8 +1,13 @@
 """Work turns from a node that has fallen quiet, long before it is declared dead, and gives nothing up."""
 
+import asyncio
+import socket
+
 import pytest
 
+from drumline.node.store.fetcher import Fetcher
 from drumline.protocol.health_messages import NodesQuiet
+from drumline.protocol.store_messages import Range, ReadRanges, UnreadableError
 from tests.control.harness import Bench
 from tests.data.engine.test_recovery import go, scans, start
 from tests.data.engine.test_scheduler import World, output
@@ -85,6 +90,29 @@ def test_so_do_those_that_make_a_gangs_input_again(writes):
         world.decide()
         world.scheduler.tick(world.now)
     assert world.runs[16:] == [("scan", 3)] * (1 if writes else 2)
+
+
+def test_a_nodes_own_reads_of_a_silent_store_end_once_their_group_has_left_it(monkeypatch):
+    async def read(name):
+        async with fetcher.stream(source, ReadRanges([Range(source, name, 0, -1)])):
+            pass
+
+    async def read_and_leave():
+        left, kept = (asyncio.ensure_future(read(name)) for name in ("job/left/0", "job/kept/0"))
+        await asyncio.sleep(0)
+        fetcher.leave({source: ["job/left"]})
+        with pytest.raises(UnreadableError):
+            await left
+        with pytest.raises(UnreadableError):
+            await read("job/left/1")
+        assert not kept.done()
+        fetcher.leave({source: []})
+        assert not fetcher.has_left(source, "job/left")
+
+    monkeypatch.setattr("drumline.node.store.fetcher.SILENT_SOURCE_S", 3600)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        source, fetcher = f"127.0.0.1:{silent.getsockname()[1]}", Fetcher(None, bytes(32))
+        asyncio.run(read_and_leave())
 
 
 NEVER_A_VERDICT = """
