@@ -49,6 +49,12 @@ A stage is no longer copied once all that is made from it has two copies, and sh
 A join of 16 million clicks, a third of them on one key, gave 732 MB of rows to a gang, on four nodes with 64 MB stores. With copies forced on, the peak was 1.64 times the rows at 48555ec5 and 1.30 now, falling to 1.11. A clean run took 0.84.
 Each is one run. These rows compress well. A join whose rows do not will still hold its shuffled inputs, the scattered rows and the blocks, and the 1.8 times that was seen on 150 nodes was not reproduced.
 
+## A clean run
+
+`benchmarks.scale.shuffle --gb 1` ran on 4a3abc2c, which has stashes too, and on the commit before f79f33bd. The load was 110 to 150, and nothing was made twice.
+In turn, the new build was slower each time: 12.3, 11.0 and 13.3 s against 11.2, 9.0 and 11.1. So they also ran side by side, five times, under the same load.
+That gave 70.2 s in all against 69.6. The executors' CPU was 0.7% higher, the nodes' 3% and the program's 5%. A quiet host has yet to decide it.
+
 ## The storm
 
 Each is one run with `--seconds 90`, on a host that others loaded, so the paces are rough. The rows differ in more than this work: 48555ec5 had no stable node, and it and the run with notice alone had cold nodes. The random losses took a member in some runs and not in others. Every run ended with its build's clean bits, and lost no saved step.
