@@ -34,7 +34,7 @@ That is 9% more in all, and 13% in the worst pair. It did not hold at 8 GB. Thes
 | Seconds to the first step of `benchmarks.jobs.nightly`, without and with `--scatter` | 3.7 / 4.3, 3.5 / 4.1, 3.3 / 4.2 | 3.6 / 5.4, 3.4 / 4.9, 3.5 / 4.7 |
 | Seconds for that whole job | 57.8 / 60.0, 50.5 / 47.6, 52.8 / 52.0 | 56.2 / 51.8, 50.1 / 50.2, 54.6 / 48.3 |
 
-So it cost 25 to 37% more CPU time, where the aim was 20%. The planner estimates a `select` by its number of columns, and the job's last one joins 16 into an array. The estimate was a quarter of the rows' size, so the buckets were too large, and a second pass followed. The scatter now counts an array by its items. Other shuffles do not, since that would change their blocks.
+So it cost 25 to 37% more CPU time, where the aim was 20%. The planner estimates a `select` by its number of columns, and the job's last one joins 16 into an array. The estimate was a quarter of the rows' size, so the buckets were too large, and a second pass followed. The scatter now counts an array by its items. Other shuffles do not, since that would change their blocks. With 17 million rows on four nodes of two slots, and a load of 140, the pairs then took 79.3 / 85.8, 70.5 / 76.7 and 65.2 / 78.3 s: 8, 9 and 20% more.
 
 ## What failed
 
