@@ -11,7 +11,7 @@ def test_with_no_defect_no_checker_objects(planted, short_job):
 
 
 def test_1_an_all_reduce_that_counts_a_member_twice(planted, short_job):
-    line = "        self.reduce(call, combiner, given.ravel(), result.ravel())\n"
+    line = "        vectors = (given, result) if given.ndim == 1 else (given.ravel(), result.ravel())\n"
     twice = "        if (self.epoch, self.batch, self.rank) == (0, 98, 3):\n            given = given * 2\n"
     found = without_faults(planted(("training/collectives/group.py", line, twice + line)), short_job)
     assert "the tokens" in found["exact_members"][0]
@@ -39,9 +39,9 @@ def test_1_a_late_commit_from_an_aborted_generation(planted, short_job):
 
 @pytest.mark.parametrize(("shift", "complaint"), [("+ 1", "lacks 2048 rows"), ("- 1", "repeats 2048")])
 def test_2_a_restart_that_is_off_by_one_batch(planted, short_job, shift, complaint):
-    old = "= start.epoch, start.batch\n"
+    old = "start.epoch, start.batch\n"
     cluster = planted(
-        ("training/member/loop/steps.py", old, f"= start.epoch, start.batch and start.batch {shift}\n")
+        ("training/member/loop/state.py", old, f"start.epoch, start.batch and start.batch {shift}\n")
     )
     [found] = with_a_restart(cluster, short_job)["each_row_once"]
     assert found.startswith("epoch 0") and complaint in found
