@@ -87,7 +87,7 @@ class RelayedGang:
         self._is_over.set()
         for relay in self.relays.values():
             relay._wires._dialler.shutdown()
-            os.close(relay._wires._bell)
+            os.close(relay._wires._dial_bell)
             relay.poller.epoll.close()
             relay.team.board.close()
             os.close(relay.team.pieces_fd)

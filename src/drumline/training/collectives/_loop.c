@@ -303,16 +303,12 @@ static PyObject *py_run(PyObject *module, PyObject *args) {
     return failed ? NULL : PyLong_FromLong(call.flags);
 }
 
-enum { UNLOCKED_FROM_BYTES = 1 << 16 }; /* Other threads run while so many are combined. */
-
 static PyObject *py_combine(PyObject *module, PyObject *args) {
     Py_buffer lower, upper, out;
     int op, dtype;
     if (!PyArg_ParseTuple(args, "(ii)y*y*w*", &op, &dtype, &lower, &upper, &out)) return NULL;
     int ok = lower.len == out.len && upper.len == out.len && out.len % (dtype == FLOAT32 ? 4 : 8) == 0;
-    PyThreadState *thread = out.len >= UNLOCKED_FROM_BYTES ? PyEval_SaveThread() : NULL;
     if (ok) combine(op, dtype, lower.buf, upper.buf, out.buf, out.len);
-    if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&lower), PyBuffer_Release(&upper), PyBuffer_Release(&out);
     return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the vectors differ in length");
 }
@@ -347,10 +343,8 @@ static PyObject *py_combine_tree(PyObject *module, PyObject *args) {
     Py_ssize_t start;
     int op, dtype;
     if (!PyArg_ParseTuple(args, "(ii)y*y*nw*", &op, &dtype, &steps, &vectors, &start, &out)) return NULL;
-    PyThreadState *thread = out.len >= UNLOCKED_FROM_BYTES ? PyEval_SaveThread() : NULL;
     int ok = start >= 0 && start <= vectors.len && out.len % (dtype == FLOAT32 ? 4 : 8) == 0 &&
              !combine_tree(op, dtype, steps.buf, steps.len / sizeof(int64_t), &vectors, start, &out);
-    if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&steps), PyBuffer_Release(&vectors), PyBuffer_Release(&out);
     return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a tree does not fit its vectors");
 }

@@ -13,7 +13,6 @@ from drumline.system import linux
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.relay.frames import STAMP_BYTES, Bytes
 from drumline.training.collectives.relay.spill import Spilled
-from drumline.training.collectives.relay.threads import PART_BYTES, in_parts
 
 SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used takes memory.
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
@@ -96,12 +95,7 @@ class Board:
     def fill(self, call: int, start: int, payload: memoryview | Spilled) -> None:
         """One slice of a result that there is room for."""
         at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES + start
-        if len(data := payload.data if isinstance(payload, Spilled) else payload) <= PART_BYTES:
-            self._memory[at : at + len(data)] = data
-        else:
-            in_parts(
-                np.copyto, np.frombuffer(self._memory, np.uint8, len(data), at), np.frombuffer(data, np.uint8)
-            )
+        self._memory[at : at + len(payload)] = payload.data if isinstance(payload, Spilled) else payload
 
     def deliver(self, note: Note, flags: int) -> None:
         """All slices have been filled."""

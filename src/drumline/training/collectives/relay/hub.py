@@ -3,17 +3,14 @@
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from time import perf_counter
 
-import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from drumline.training.collectives._loop import combine
 from drumline.training.collectives.relay.frames import CALLS_KEPT, Header, Kind, Send
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Arrivals, CallsUnmatched, Report, ResultsDiffer
-from drumline.training.collectives.relay.threads import in_parts
 from drumline.training.collectives.relay.trees import Join, Name, Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
@@ -93,7 +90,7 @@ class Hub:
         return relays
 
     def on_part(self, relay: int, header: Header, payload: memoryview) -> None:
-        """It may overwrite the payload, unless that is read-only."""
+        """It may overwrite the payload."""
         call, post, team, now = header.call, header.post, self._team_of.get(relay), perf_counter()
         if team is None:
             return
@@ -203,12 +200,10 @@ def _add(
     payload: memoryview,
 ) -> None:
     """Add as far up the tree as the parts allow, so that little is left when the last one comes."""
-    add, length = partial(combine, (sum.first.op, sum.first.dtype)), len(payload) // len(names)
+    combiner, length = (sum.first.op, sum.first.dtype), len(payload) // len(names)
     for index, name in enumerate(names):
         own = payload[index * length : (index + 1) * length]
         while (join := joins.get(name)) and (other := waiting.pop(join.sibling, None)) is not None:
-            out = other if own.readonly else own
-            out = np.empty(length, np.uint8).data if out.readonly else out
-            in_parts(add, *((own, other) if join.is_lower else (other, own)), out)
-            name, own = join.parent, out
+            combine(combiner, *((own, other) if join.is_lower else (other, own)), own)
+            name = join.parent
         waiting[name] = own

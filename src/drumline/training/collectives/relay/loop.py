@@ -84,7 +84,7 @@ class Relay:
         if relay != self._id:
             self._wires.send(relay, header, payload)
         else:
-            own = payload.toreadonly() if header.kind == Kind.PART else payload  # Others may be sent it too.
+            own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
             self._to_itself.append((header, own))
 
     def _on_frame(self, relay: int, header: Header, payload: memoryview) -> None:

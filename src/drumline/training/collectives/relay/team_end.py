@@ -3,7 +3,7 @@
 import os
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import perf_counter
 
@@ -17,11 +17,10 @@ from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.flags import FlagAgreement
 from drumline.training.collectives.relay.frames import CALLS_KEPT, NO_BYTES, Header, Kind, Send
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
-from drumline.training.collectives.relay.layout import LONG_BYTES, Layout, Route, route_for
+from drumline.training.collectives.relay.layout import Layout, Route, route_for
 from drumline.training.collectives.relay.patience import Patience
 from drumline.training.collectives.relay.reports import CallsUnmatched, ReplicaDiffers, Report
 from drumline.training.collectives.relay.spill import Spill, Spilled
-from drumline.training.collectives.relay.threads import parts_of, share_out
 from drumline.training.collectives.relay.trees import Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
@@ -29,7 +28,6 @@ MOST_BACKLOG_BYTES = 2**30
 MOST_IN_MEMORY_BYTES = 2**26
 WIDTHS = 4, 8, 8  # By type, as `_loop` numbers them.
 
-Bounds = tuple[int, int]
 _Slices = dict[int, tuple[Header, memoryview | Spilled]]  # Of one result, by post.
 
 
@@ -173,11 +171,9 @@ class TeamEnd:
         route = route_for(size, WIDTHS[dtype], *self._place)
         self._kept.append(contribution := _Contribution(offer, route))
         is_compared, added = self._is_compared or is_late, None
-        # A long vector is added by several threads at once. A short one's first slice should leave soon.
-        ready = self._add((op, dtype), set(route.slices.values())) if size >= LONG_BYTES else {}
         for post, bounds in route.slices.items():
             if bounds != added:
-                payload = (ready or self._add((op, dtype), [bounds]))[added := bounds]
+                payload = self._add((op, dtype), *(added := bounds))
                 tail = (
                     len(payload),
                     xxh3_64_intdigest(payload) if is_compared else 0,
@@ -196,17 +192,12 @@ class TeamEnd:
             for hub in self._layout.holders(self._district):
                 self._send(hub, Header(Kind.TURN, call, 0, post=self._district), NO_BYTES)
 
-    def _add(self, combiner: tuple[int, int], slices: Iterable[Bounds]) -> dict[Bounds, memoryview]:
-        """For each slice, the sum of each of the team's subtrees."""
-        slots, found, jobs, size = self.board.all_slots, {}, [], 0
-        for start, stop in slices:
-            sums = np.empty((len(self._subtrees), stop - start), np.uint8)
-            found[start, stop], size = sums.ravel().data, size + sums.size
-            for index, steps in enumerate(self._subtrees):
-                for part in parts_of(stop - start):
-                    jobs.append((combine_tree, combiner, steps, slots, start + part.start, sums[index, part]))
-        share_out(jobs, size)
-        return found
+    def _add(self, combiner: tuple[int, int], start: int, stop: int) -> memoryview:
+        """One slice of the sum of each of the team's subtrees."""
+        sums = np.empty((len(self._subtrees), stop - start), np.uint8)
+        for index, steps in enumerate(self._subtrees):
+            combine_tree(combiner, steps, self.board.all_slots, start, sums[index])
+        return sums.ravel().data
 
     def _steps_of(self, tree: Tree) -> list[int]:
         if isinstance(tree, int):

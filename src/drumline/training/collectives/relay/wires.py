@@ -1,6 +1,5 @@
 """A relay's links. Nothing here blocks, so a slow or paused peer holds up no other."""
 
-import contextlib
 import errno
 import os
 import select
@@ -8,7 +7,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -20,7 +19,6 @@ from drumline.training.collectives.connect import DIALS_AT_ONCE, Listener, dial_
 from drumline.training.collectives.link import Link, PeerLostError, lost
 from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Header, Kind
 from drumline.training.collectives.relay.reports import LinkLost, Report
-from drumline.training.collectives.relay.threads import PART_BYTES, pool
 
 MOST_UNSENT_BYTES = 512 * 2**20
 READ_BYTES = 2**16
@@ -55,26 +53,19 @@ class _Wire:
         self.link: Link | None = None
         self.is_dialled = self.is_lost = self.awaits_room = False
         self.unsent: deque[deque[bytes | memoryview]] = deque()
-        self.queued_bytes = self.flushed_bytes = 0
-        self.flushing: Future[None] | None = None  # By another thread, which alone may write meanwhile.
+        self.unsent_bytes = 0
         self.nudged_at = 0.0
         self._begun = b""  # The start of a header.
         self._header: Header | None = None  # Of a frame whose payload has not all come.
         self._payload = self._unread = NO_BYTES
 
-    @property
-    def unsent_bytes(self) -> int:
-        return self.queued_bytes - self.flushed_bytes
-
     def flush(self, sock: socket.socket) -> None:
         """One frame in each write, so that no TLS record spans two, and polling sees each."""
-        with contextlib.suppress(BlockingIOError):
-            while self.unsent:
-                count = sock.sendmsg(frame := self.unsent[0])
-                self.flushed_bytes += count
-                drop_written(frame, count)
-                if not frame:
-                    self.unsent.popleft()
+        while self.unsent:
+            self.unsent_bytes -= (count := sock.sendmsg(frame := self.unsent[0]))
+            drop_written(frame, count)
+            if not frame:
+                self.unsent.popleft()
 
     def read(self, sock: socket.socket) -> list[tuple[Header, memoryview]]:
         """The frames that are now whole. A short one takes one system call. A long one is read in place."""
@@ -124,9 +115,9 @@ class Wires:
         self._partners: set[int] = set()
         self._dropped: set[int] = set()  # Ids enter layouts in no order, so an unknown one may be on its way.
         self._dialler = ThreadPoolExecutor(DIALS_AT_ONCE)
-        self._ended: deque[Callable[[], None]] = deque()  # What follows on other threads' work.
-        self._bell = os.eventfd(0, os.EFD_CLOEXEC)
-        poller.add(self._bell, self._on_bell)
+        self._dialled: deque[tuple[Link, Future[None]]] = deque()
+        self._dial_bell = os.eventfd(0, os.EFD_CLOEXEC)
+        poller.add(self._dial_bell, self._on_dialled)
         poller.add(listener.gate.fileno(), self._admit)
 
     @property
@@ -143,13 +134,13 @@ class Wires:
             if id < self._id and not wire.is_dialled:
                 wire.is_dialled, link = True, Link(new_socket(), self._id, id)
                 dial = self._dialler.submit(dial_peer, link, addresses[id], self._listener, self._generation)
-                dial.add_done_callback(partial(self._ring, partial(self._on_dialled, link)))
+                dial.add_done_callback(partial(self._ring, link))
 
     def send(self, relay: int, header: Header, payload: memoryview) -> None:
         if (wire := self._wires.get(relay)) is None or wire.is_lost:
             return
         frame, size, sent = (HEADER.pack(*header), payload), HEADER.size + header.length, 0
-        if wire.link and size < PART_BYTES and not (wire.unsent or wire.flushing):
+        if wire.link and not wire.unsent:
             try:
                 if (sent := wire.link.sock.sendmsg(frame)) == size:
                     return
@@ -159,8 +150,8 @@ class Wires:
                 return self._lose(wire, lost(self._id, relay, error))
         wire.unsent.append(deque(frame))
         drop_written(wire.unsent[-1], sent)
-        wire.queued_bytes += size - sent
-        if wire.link and not (wire.awaits_room or wire.flushing):
+        wire.unsent_bytes += size - sent
+        if wire.link and not wire.awaits_room:
             self._flush(wire, wire.link)
         elif wire.unsent_bytes > MOST_UNSENT_BYTES:
             self._lose(wire, lost(self._id, relay, TimeoutError()))
@@ -193,21 +184,20 @@ class Wires:
         for wire in self._wires.values():
             self._close(wire)
 
-    def _ring(self, then: Callable[[Future[None]], None], work: Future[None]) -> None:
-        self._ended.append(partial(then, work))
-        os.eventfd_write(self._bell, 1)
+    def _ring(self, link: Link, dial: Future[None]) -> None:
+        self._dialled.append((link, dial))
+        os.eventfd_write(self._dial_bell, 1)
 
-    def _on_bell(self) -> None:
-        os.eventfd_read(self._bell)
-        while self._ended:
-            self._ended.popleft()()
-
-    def _on_dialled(self, link: Link, dial: Future[None]) -> None:
-        if not (error := dial.exception()):
-            return self._adopt(link)
-        link.close()
-        if wire := self._wires.get(link.peer):
-            self._lose(wire, error if isinstance(error, PeerLostError) else _reset(link))
+    def _on_dialled(self) -> None:
+        os.eventfd_read(self._dial_bell)
+        while self._dialled:
+            link, dial = self._dialled.popleft()
+            if not (error := dial.exception()):
+                self._adopt(link)
+                continue
+            link.close()
+            if wire := self._wires.get(link.peer):
+                self._lose(wire, error if isinstance(error, PeerLostError) else _reset(link))
 
     def _admit(self) -> None:
         for sock in self._listener.gate.admit():
@@ -246,27 +236,16 @@ class Wires:
             self._on_frame(link.peer, header, payload)
 
     def _flush(self, wire: _Wire, link: Link) -> None:
-        """Another thread encrypts and writes much, so that this one can read meanwhile."""
-        if wire.unsent_bytes < PART_BYTES:
-            return self._after_flush(wire, link)
-        self._await_room(wire, link, False)
-        wire.flushing = pool().submit(wire.flush, link.sock)
-        wire.flushing.add_done_callback(partial(self._ring, partial(self._after_flush, wire, link)))
-
-    def _after_flush(self, wire: _Wire, link: Link, flushing: Future[None] | None = None) -> None:
-        """Without `flushing`, it does that work itself."""
-        wire.flushing = None
         try:
-            flushing.result() if flushing else wire.flush(link.sock)
+            wire.flush(link.sock)
+        except BlockingIOError:
+            pass
         except OSError as error:
             self._lose(wire, lost(link.rank, link.peer, error))
-        if not wire.is_lost:
-            self._await_room(wire, link, bool(wire.unsent))
-
-    def _await_room(self, wire: _Wire, link: Link, is_needed: bool) -> None:
-        if wire.awaits_room != is_needed:
-            wire.awaits_room = is_needed
-            self._poller.epoll.modify(link.fd, select.EPOLLIN | (select.EPOLLOUT if is_needed else 0))
+            return
+        if wire.awaits_room != bool(wire.unsent):
+            wire.awaits_room = bool(wire.unsent)
+            self._poller.epoll.modify(link.fd, select.EPOLLIN | (select.EPOLLOUT if wire.unsent else 0))
 
     def _lose(self, wire: _Wire, error: PeerLostError) -> None:
         if not wire.is_lost:
@@ -274,8 +253,6 @@ class Wires:
             self._tell(LinkLost(error.peer, error.silent))
 
     def _close(self, wire: _Wire) -> None:
-        if wire.flushing:  # It does not block, and must not write to a descriptor that is used again.
-            wait([wire.flushing])
         if wire.link:
             self._poller.remove(wire.link.fd)
             wire.link.close()
