@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Relays](relays.md)
 - [Districts: two levels of hubs](districts.md)
 - [Lost packets](lost-packets.md)
+- [Large sums: threads in the relay lost](large-sums.md)
 - [`all_to_all` on the tables' mesh](all-to-all.md)
 
 ## The speed of a step
