@@ -67,8 +67,8 @@ A step that returns a call has [two processes](bugs/a-call-counts-before-its-ste
 
 | Fault | Points tried |
 |---|---|
-| A kill, on a disk | The first 72 of 88, and one in the last step |
-| A kill, on the tests' S3 server | The first 47 of 68 |
-| A pause of the node, on a disk | Every third of 88 |
+| A kill, on a disk | All 91 |
+| A kill, on the tests' S3 server | All 71 |
+| A pause of the node, on a disk | About the first 24 of 91. Before calls had their own process, every third of 88 |
 
-The other points were not reached, since the host was overloaded.
+The other pauses were not reached, since the host was overloaded.
