@@ -85,7 +85,24 @@ def test_a_sum_in_a_window_with_an_offset_does_not_wrap_round(connected, monkeyp
         cut_small(monkeypatch, 1500)
 
 
+@pytest.mark.parametrize("last_ids", [[298, 299], [299, 0], [299, None]])
+def test_rows_that_are_in_order_already_are_not_shuffled(connected, monkeypatch, last_ids):
+    frame = ROWS.sort("hours").with_columns(key=pl.col("hours") // 7, id=pl.Series([*range(298), *last_ids]))
+    frame = frame.with_columns(pl.when(pl.int_range(300) < 290).then("key").otherwise(10**6))
+    calls = {"a": x.diff().cum_sum().over("key", order_by="id"), "b": x.rolling_sum_by("hours", "9i")}
+    cut_small(monkeypatch, 2500)
+    for name, call in calls.items():
+        kept = dl.from_polars(frame).select(call).materialize()
+        assert_frame_equal(kept.collect(), frame.select(call))
+        shuffles = any("shuffle" in stage.name for stage in kept.plan.result.query.stages.values())
+        assert shuffles == (name == "a" and last_ids != [298, 299])
+
+
 WRITTEN_BY_HAND = [
+    lambda rows: rows.select(
+        pl.sql_expr(f"{call} over (partition by k order by {order}) as r{at}")
+        for at, (call, order) in enumerate([("row_number()", "id"), ("sum(x)", "t"), ("count(n)", "hours")])
+    ),
     lambda rows: rows.with_columns((x - x.mean()) / x.std()),
     lambda rows: rows.filter(x > x.mean().over("k"), pl.len().over("k", "j") > 3),
     lambda rows: rows.with_columns(x.clip(x.quantile(0.1), x.quantile(0.9)), n.fill_null(n.median())),

@@ -44,6 +44,7 @@ _MAY_LOOK_ACROSS = re.compile(
     r'"(?:Over|Agg|Len|Shift|ShiftAndFill|PctChange|Diff|Rolling\w*|EwmMean\w*|FillNullWithStrategy|Cum\w+|'
     r"Rank|InterpolateBy|Quantile|NullCount|Any|All|Correlation|Skew|Kurtosis|Product|M(?:in|ax)By|ArgM(?:in|ax))\""
 )
+_SQL_LEN = pl.len().cast(pl.Int64, strict=False)
 _IN_ANY_ORDER = {"Sum", "Min", "Max", "Mean", "Median", "Std", "Var", "NUnique", "Count", "Len", "Quantile"}
 _IN_ANY_ORDER |= {"NullCount", "Boolean.Any", "Boolean.All", "Correlation", "Skew", "Kurtosis"}
 _AGGREGATE_FUNCTIONS = _IN_ANY_ORDER | {"Product", "MinBy", "MaxBy", "ArgMin", "ArgMax"}
@@ -245,6 +246,13 @@ class _Lifter:
         match node:
             case {"Function": {"function": {"Range": {"IntRange": {"step": 1}}}}}:
                 return self._lift_row_numbers(node, over)
+            case {"Gather": {"expr": values, "idx": {"Function": {"input": [{"Ternary": test}]}} as places}}:
+                # SQL gives rows that tie the running result of their last.
+                ends, rows = from_deep_tree(test["predicate"]), pl.int_range(0, _SQL_LEN)
+                if places != to_tree(pl.when(ends).then(rows).otherwise(_SQL_LEN - 1).cum_min(reverse=True)):
+                    return None
+                kept = pl.when(ends | (rows == _SQL_LEN - 1)).then(pl.struct(value=from_deep_tree(values)))
+                return self._lift(to_tree(kept.backward_fill().struct.field("value")), over)
             case {"Function": {"input": inputs, "function": "InterpolateBy"}} if not any(
                 map(_is_scalar, inputs)
             ):
@@ -275,8 +283,8 @@ class _Lifter:
     def _lift_row_numbers(self, node: Tree, over: _Over) -> Tree | None:
         """`int_range(len())` or `int_range(1, len() + 1)` within `over`."""
         bounds = node["Function"]["input"]
-        ends = [to_tree(pl.len()), to_tree(pl.len() + 1)]
-        starts = [at for at, end in enumerate(ends) if bounds == [to_tree(pl.lit(at)), end]]
+        ends = (0, pl.len()), (0, _SQL_LEN), (1, pl.len() + 1)
+        starts = [at for at, end in ends if bounds == [to_tree(pl.lit(at)), to_tree(end)]]
         if not starts or not (columns := [*over.keys, *(key for key, _, _ in over.order)]):
             return None
         column = from_deep_tree(columns[0])

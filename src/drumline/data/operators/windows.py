@@ -52,10 +52,23 @@ class SortKeyByKey(Sort):
         return frame if order is None else frame[order]
 
 
+def is_plain(dtype: pl.DataType) -> bool:
+    return dtype.is_numeric() or dtype.is_temporal() or dtype == pl.String
+
+
+def ends_in_order(by: Names, context: Context, frames: Frames) -> Frames:
+    """The first and last row of these columns, if they have no null and ascend. Otherwise no rows."""
+    rows, ascends = whole(frames)[list(by)], pl.lit(True)
+    for name in reversed(by):
+        later, earlier = pl.col(name).slice(1), pl.col(name).slice(0, rows.height - 1)
+        ascends = (later > earlier) | (later == earlier) & ascends
+    is_sorted = not any(each.has_nulls() for each in rows) and rows.select(ascends.all()).item()
+    yield codec.detached(rows[[0, -1]] if is_sorted else rows.clear())
+
+
 def stable_order(key: pl.Series, descending: bool = False, nulls_last: bool = False) -> pl.Series | None:
     """None if the values are seen to be in order. Polars' `arg_sort` may swap equal ones."""
-    is_plain = key.dtype.is_numeric() or key.dtype.is_temporal() or key.dtype == pl.String
-    if is_plain and not key.has_nulls() and key.is_sorted(descending=descending):
+    if is_plain(key.dtype) and not key.has_nulls() and key.is_sorted(descending=descending):
         return None
     rows = key.to_frame("key").with_row_index("row").lazy()
     rows = rows.sort("key", descending=descending, nulls_last=nulls_last, maintain_order=True)

@@ -270,7 +270,9 @@ class WindowPlanner:
     async def _ordered_window(self, node: OrderedWindow, stored: StoredBlocks) -> Flow:
         rows = self._cut("input", stored, _RESULT_BYTES * len(node.outputs))
         keys, flow, rounds = tuple(node.named_keys), rows.flow, _rounds(node.expressions)
-        if needs_sort := bool(node.keys or node.order_by):
+        if (needs_sort := bool(node.keys or node.order_by)) and await self._is_in_order(node, rows):
+            needs_sort, keys = False, tuple(map(name_of, node.keys))
+        elif needs_sort:
             keys, flow = await self._sorted_operands(node, rows)
         for at, calls in enumerate(rounds):
             role = f"round {at}"
@@ -283,6 +285,19 @@ class WindowPlanner:
         if needs_sort:
             return await self._with_results(rows, _select(flow, [PLACE, *node.outputs]))
         return _select(flow, [*_schema(rows.stored), *node.outputs])
+
+    async def _is_in_order(self, node: OrderedWindow, rows: _Cut) -> bool:
+        """Whether the keys and the order are plain columns by which the rows ascend, so none need move."""
+        by = tuple(name_of(each) if each.meta.is_column() else "" for each in (*node.keys, *node.order_by))
+        is_plain = all(name.isidentifier() and windows.is_plain(_schema(rows.stored)[name]) for name in by)
+        if self.planner.is_of_0_7 or not is_plain or any(node.descending) or len(set(by)) < len(by):
+            return False
+        for role, some in ("first rows", replace(rows, bounds=rows.bounds[:2])), ("all rows", rows):
+            ends = await self.planner.store(role, some.flow.then("ends", partial(windows.ends_in_order, by)))
+            if ends.rows < 2 * (len(some.bounds) - 1):
+                return False
+        joined = ends.as_one().then(None, partial(windows.ends_in_order, by))
+        return bool((await self.planner.store("all ends", joined)).rows)
 
     async def _sorted_operands(self, node: OrderedWindow, rows: _Cut) -> tuple[Names, Flow]:
         """The names of the keys, and each row's place with the columns that the window reads."""
