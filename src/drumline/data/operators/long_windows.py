@@ -179,8 +179,7 @@ class _End:
         self.call, self.key, self._offset = call, pieces["key"][0], own["offset"][0]
         self._rows = frame.slice(self._offset, int(own["rows"].sum()))
         start = call.start.clip(earlier["high"][-1]) if earlier.height else call.start
-        self._times, starts = self._rows.select(a=call.time, b=start)
-        self._starts = starts if starts.is_sorted() else starts.cum_max()
+        self._times, self._starts = self._rows.select(a=call.time, b=start.cum_max())
         self._open = self._starts.search_sorted(self._times[0], "right") if earlier.height else 0
         self._earlier_ties = earlier.filter(first=self._times[0])
         self._later_ties = pieces.filter(pl.col("partition") > position, first=self._times[-1])

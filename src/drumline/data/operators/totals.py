@@ -6,7 +6,6 @@ windows that hold it.
 
 from dataclasses import dataclass
 
-import numpy as np
 import polars as pl
 
 COUNT, VALUE, EXTRA = pl.col("count"), pl.col("value"), pl.col("extra")
@@ -26,11 +25,7 @@ class Sum:
 
     def running(self, states: pl.DataFrame) -> pl.DataFrame:
         """For each state, that of its rows and all before them."""
-        with np.errstate(invalid="ignore", over="ignore"):  # NumPy is three times as fast.
-            sums = (
-                np.cumsum(e.to_numpy()) if e.dtype in (pl.Int64, pl.Float64) else e.cum_sum() for e in states
-            )
-            return pl.DataFrame(dict(zip(states.columns, sums, strict=True)))
+        return states.select(pl.all().cum_sum())
 
     def merged(self, states: pl.DataFrame, others: pl.DataFrame) -> pl.DataFrame:
         both = states.hstack(others.rename("other {}".format))
