@@ -213,4 +213,4 @@ def test_s3_gets_requests_for_the_window_and_a_few_samples(files):
         s3.objects |= {f"t/day={at}/{n}.parquet": data.getvalue() for at in range(365) for n in range(files)}
         rows = dl.read_parquet("s3://b/t", storage_options=s3.options())
         assert total(rows.filter(day >= 337)) == 28 * files
-        assert len(s3.requests) <= 28 * files + (32 if files == 1 else 70)
+        assert len(s3.requests) <= 28 * files + (25 if files == 1 else 70)

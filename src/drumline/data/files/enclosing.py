@@ -4,13 +4,14 @@ import contextlib
 import os
 import re
 import stat
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from posixpath import basename, dirname
 from typing import NamedTuple
 
 from drumline.data.files.written_names import STAGING
+from drumline.places.storage import Contents
 from drumline.s3.client import REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.s3.errors import BadKeysError
 from drumline.system import unwatched
@@ -64,9 +65,12 @@ class Enclosing:
         real = folder if self._s3 else os.path.realpath(folder or "/")
         return list(dict.fromkeys([*upwards(folder), *upwards(real)]))
 
-    def table(self, folder: str) -> LoggedTable | None:
+    def table(self, folder: str, listed: Mapping[str, Contents] | None = None) -> LoggedTable | None:
+        """No request asks for a log that the `listed` folders are known to lack."""
         unseen = [each for each in self.folders(folder) if each not in self._plain]
         logs = [f"{each}/{name}" for each in unseen for name in _TABLES]
+        if self._s3 and listed:
+            logs = [log for log in logs if dirname(log) not in listed or log in listed[dirname(log)].folders]
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
             table = next(filter(None, (threads.map if self._s3 else map)(self._table_at, logs)), None)
         self._plain.update(() if table else unseen)

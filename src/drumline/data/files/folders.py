@@ -131,18 +131,20 @@ class FolderSearch:
     def pruned_in(self, root: str) -> list[str]:
         return [each for each in self.pruned if is_within(each, root)]
 
-    def names_left_out(self, depth: int) -> set[str]:
-        """The pruned partitions and, while that takes few listings, those inside them down to this depth."""
-        found = level = self.pruned
-        while level := {each for each in level if len(partition_of(each)) < depth}:
-            if len(level - self._listed.keys()) > _NAME_LISTINGS[self._storage.is_local]:
+    def names_left_out(self, depth: int) -> list[str]:
+        """One of each name: the pruned partitions and, if that takes few listings, those inside them."""
+        found = {basename(each): each for each in sorted(self.pruned)}
+        depths = {each: len(partition_of(each)) for each in self.pruned}
+        while level := sorted(each for each in depths if depths[each] < depth):
+            if len(set(level) - self._listed.keys()) > _NAME_LISTINGS[self._storage.is_local]:
                 break
-            inside = (each for own in self.for_each(self._list_if_allowed, level) for each in own.folders)
-            names = (
-                each for each in inside if is_partition(name := basename(each)) and not is_leftover(name)
-            )
-            found = found | (level := set(filter(self.has_searched, names)))
-        return found
+            for folder, contents in zip(level, self.for_each(self._list_if_allowed, level), strict=True):
+                inner = depths.pop(folder) + 1
+                for each in contents.folders:
+                    is_new = (name := each[len(folder) + 1 :]) not in found or inner < depth
+                    if is_new and is_partition(name) and not is_leftover(name) and self.has_searched(each):
+                        found[name], depths[each] = each, inner
+        return sorted(found.values())
 
     def matching(self, folder: str, pattern: list[str]) -> list[File]:
         """A folder that matches the whole pattern is read whole. As in a shell, `_*` asks for leftovers."""
@@ -178,7 +180,7 @@ class FolderSearch:
         folders = sorted({_parent(file.path) for file in files}.union(map(_parent, self.pruned_in(root))))
         for folder in folders if self._storage.is_local else [root]:  # Any local one may be a link.
             with blamed(folder):
-                table = self._enclosing.table(folder)
+                table = self._enclosing.table(folder, self._listed)
             if table and not is_within(folder, table.log):
                 _refuse_table(table)
         for folder in folders:

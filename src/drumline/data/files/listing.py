@@ -6,7 +6,6 @@ import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
-from posixpath import basename
 from typing import Any, NamedTuple, get_args
 
 import msgspec
@@ -135,10 +134,8 @@ class Listing:
             return self.survey(None)
         partitions = [partition_of(folder) for folder in {folder_of(file.path) for file in files}]
         keys = {key for each in partitions for key in each}
-        names = {
-            basename(each): each for each in sorted(searches[-1].names_left_out(max(map(len, partitions))))
-        }
-        return Survey(files, roots, [each for each in names.values() if keys >= partition_of(each).keys()])
+        others = searches[-1].names_left_out(max(map(len, partitions)))
+        return Survey(files, roots, [each for each in others if keys >= partition_of(each).keys()])
 
     def _look(
         self, choice: Choice | None = None, searches: list[FolderSearch] | None = None
