@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Skipping the CSV lines that a filter rejects](csv-line-skipping.md)
 - [Two Parquet decoders, one answer](parquet-decoders.md)
 - [Files whose columns drift](schema-drift.md)
+- [A night costs its window](pruning.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Knowing that every reader had the same input](input-digests.md)
 - [Keeping links and disks busy while cores parse](reading-ahead.md)
@@ -52,6 +53,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A run's record holds its physical plan](physical-plan.md)
 - [Samples, limits, percentiles, partitioned writes and encoders](polars-methods.md)
 - [Windows and as-of joins](windows.md)
+- [Features over time, for a key of any size](long-windows.md)
 - [Counts and sums past 32 and 64 bits](overflow.md)
 - [Keeping the sides of a random split disjoint](random-split.md)
 - [Splitting by values](split-by-values.md)
