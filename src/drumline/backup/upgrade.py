@@ -5,8 +5,6 @@ import fcntl
 import re
 from collections.abc import Callable, Iterator, Sequence
 
-from cryptography.fernet import Fernet, InvalidToken, MultiFernet
-
 from drumline.backup.layout import Backup
 from drumline.backup.places import Folder, Place
 from drumline.backup.seal import FORMAT_MARK, UPGRADING, Seal, recovery_key
@@ -72,6 +70,9 @@ def _seal_runs(place: Place, seal: Seal, old_keys: list[bytes], was_plain: bool)
 def _seal_logs(place: Place, seal: Seal, old_keys: list[bytes], was_plain: bool) -> None:
     """0.7.0 sealed them under its token. One whose token is not at hand stays, for a retry that gives it."""
     secret, old_secrets = log_secret(seal.require_key()), list(map(log_secret, old_keys))
+    # Not at the top: every command imports this module.
+    from cryptography.fernet import Fernet, InvalidToken, MultiFernet
+
     ciphers = [Fernet(log_secret(token)) for token in seal.kept_tokens() if was_plain]
     for path in (f"{top}/{name}" for top in ("jobs", "series") for name in place.sizes(top)):
         if _LOG.fullmatch(path):
