@@ -21,6 +21,7 @@ The price is that these errors come when the file is read, and not from `dl.read
 
 A renamed JSON key would now read as nulls. Refusing any record that has a new key and lacks a used one would stop most logs, whose keys are sparse.
 Looking at each chunk's first line missed small files, which are parsed together. So the rule is Parquet's: a file whose first lines have a new key *in place of* a used one is refused.
+That was wrong, since it missed a rename later in the file. The rule now [goes by the record](bugs/a-key-renamed-late-in-a-file.md).
 
 Runs of 0.7.0 parse every key as before, since their count of bad records is part of their record.
 

@@ -85,6 +85,24 @@ def test_a_new_key_within_a_used_one_or_in_its_place_is_refused(tmp_path, later,
         read(rows, columns=["a"], options=NAMED)
 
 
+@pytest.mark.parametrize("split_bytes", [1 << 14, 1 << 25])
+@pytest.mark.parametrize("before", [0, 1, 10_000])
+@pytest.mark.parametrize("renamed", ['{"c": 1, "b": 1}', '{"A": 1}', '{"c": 1, "b": NaN}'])
+def test_a_renamed_key_is_refused_wherever_it_lies(tmp_path, renamed, before, split_bytes):
+    write(tmp_path / "0.jsonl", usual := '{"a": 1, "b": 1}\n')
+    write(tmp_path / "1.jsonl", f"{usual * before}{renamed}\n{usual}")
+    with pytest.raises(dl.InputError, match=f"1.jsonl.*the key '{renamed[2]}'"):
+        read(dl.read_ndjson(tmp_path, infer_schema_files=1), split_bytes, ["a"], options=NAMED)
+
+
+@pytest.mark.parametrize("before", [0, 10_000])
+def test_a_new_key_is_harmless_unless_its_own_record_lacks_a_used_one(tmp_path, before):
+    write(tmp_path / "0.jsonl", usual := '{"a": 1, "b": 1}\n')
+    write(tmp_path / "1.jsonl", usual * before + '{"b": 1}\n{"a": null, "c": 1}\n{"c": null}\n')
+    rows = read(dl.read_ndjson(tmp_path, infer_schema_files=1), columns=["a"], options=NAMED)
+    assert rows["a"].to_list() == [1] * (before + 1) + [None] * 3
+
+
 def test_a_further_field_is_left_out_only_on_request(tmp_path):
     rows = {"a": [{"x": 1}]}, {"a": [{"y": "", "x": 2}]}
     with pytest.raises(dl.InputError, match="do not fit"):

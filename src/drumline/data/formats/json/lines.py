@@ -3,7 +3,7 @@
 import re
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import polars as pl
@@ -186,10 +186,14 @@ def _first_of_each_shape(data: bytes) -> Iterator[tuple[int, tuple[str, ...]]]:
 
 
 def _keys_of(line: bytes) -> tuple[str, ...]:
+    return tuple(_object_of(line))
+
+
+def _object_of(line: bytes) -> dict[str, msgspec.Raw]:
     for text in line, with_nan_as(b"null", line) if b"NaN" in line else b"":
         with suppress(msgspec.DecodeError, UnicodeDecodeError):
-            return tuple(OBJECT.decode(text))
-    return ()
+            return OBJECT.decode(text)
+    return {}
 
 
 def decoded(data: bytes) -> Iterator[tuple[int, Any]]:
@@ -239,12 +243,26 @@ def refuse_new_keys(data: bytes, row_type: pl.Struct, is_whole: bool = True) -> 
             raise _on_new_key(offset, key)
 
 
-def refuse_keys_in_place_of(used: Collection[str], head: bytes, names: Collection[str]) -> None:
-    """If a file's first lines lack a column, a new key of theirs may be its new name."""
-    if any(f'"{name}"'.encode() not in head and not mentions(head, name) for name in used):
-        for offset, keys in _first_of_each_shape(head):
-            for key in (each for each in spelled_as(keys, names) if each not in names):
+def refuse_keys_in_place_of(used: Collection[str], data: bytes, names: Collection[str]) -> None:
+    """If a record lacks a used column, a new key of its own may be that column's new name."""
+    if not used or _has_only(tuple(names), data):
+        return
+    offset, wanted, known = 0, set(used), set(names)
+    for line in lines_of(data):
+        if not wanted <= (record := _object_of(line)).keys():
+            for key in (key for key in record if key not in known and bytes(record[key]) != b"null"):
                 raise _on_new_key(offset, key)
+        offset += len(line)
+
+
+def _has_only(keys: tuple[str, ...], data: bytes) -> bool:
+    """A quick proof, which builds no values."""
+    key: Any = Literal[keys]  # type: ignore[valid-type]
+    try:
+        msgspec.json.Decoder(dict[key, msgspec.Raw]).decode_lines(data)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+    return True
 
 
 def _on_new_key(offset: int, key: str) -> RecordError:

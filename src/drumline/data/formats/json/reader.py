@@ -122,7 +122,11 @@ class NdjsonFormat:
         def parse(data: bytes, origin: _Origin) -> pl.DataFrame:
             keys = dict(origin.spellings)
             json_lines.refuse_names(data, keys)
-            frame = self._parse(data, _respelled(request, keys) if keys else request)
+            own = _respelled(request, keys) if keys else request
+            frame = self._parse(data, own)
+            if self.is_guessed and own.used:
+                sparse = [key for key in own.used if key not in origin.keys and frame[key].has_nulls()]
+                json_lines.refuse_keys_in_place_of(sparse, data, own.schema)
             rows = frame.rename({key: name for name, key in keys.items()}, strict=False).lazy()
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
@@ -139,10 +143,6 @@ class NdjsonFormat:
             head = head if lines.eol == b"\n" else head.replace(lines.eol, b"\n")
             spellings = tuple(json_lines.spellings_in(head, request.schema).items())
             keys = tuple(key for key in named if not json_lines.mentions(head, key))
-            if self.is_guessed and request.used:
-                own = [name for name in request.used if name not in keys]
-                with errors_from(text.offset):
-                    json_lines.refuse_keys_in_place_of(own, head, request.schema)
             origin = _Origin(spellings, folder_of(portion.file.path) if keys else "", keys)
             stop = text.enter(portion, lambda offset: text.next_line(offset - 1, lines.eol))
             # Parsing JSON takes several times its size in memory.
