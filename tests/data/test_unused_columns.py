@@ -38,6 +38,19 @@ def days(folder, format, *rows, **options):
         (lambda rows: rows.unique().select("a"), False),
         (lambda rows: rows.map_batches(lambda frame: frame).select("a"), False),
         (lambda rows: dl.concat([rows, rows.drop("b")], how="diagonal"), False),
+        (lambda rows: rows.group_by(pl.all()).len(), False),
+        (lambda rows: rows.group_by(c("^b.*$") // 2).len(), False),
+        (lambda rows: rows.unique(c("^b.*$")).select("a"), False),
+        (lambda rows: rows.sort(c(pl.Int64)).limit(1).select("a"), False),
+        (lambda rows: rows.repartition(by=c("^b.*$")).select("a"), False),
+        (lambda rows: rows.join(rows, on=c("^b.*$")).select("a"), False),
+        (lambda rows: rows.join(rows, left_on="b", right_on=c("^b.*$"), how="semi").select("a"), False),
+        (lambda rows: rows.split([0.5, 0.5], by=pl.all(), name="held out")[0].select("a"), False),
+        (lambda rows: rows.random_split([0.5, 0.5], by=pl.all())[0].select("a"), False),
+        (lambda rows: rows.rolling("a", period="2i", group_by=c("^b.*$")).len(), False),
+        (lambda rows: rows.group_by_dynamic("a", every="2i", group_by=c("^b.*$")).len(), False),
+        (lambda rows: rows.select(c("a").sum().over(c("^b.*$"))), False),
+        (lambda rows: rows.unique("b").sort("b").select("a"), True),
         (lambda rows: rows.select("a", "b"), True),
         (lambda rows: rows.drop("b").select(c("a").sum()), True),
         (lambda rows: rows.group_by("a").len().map_batches(lambda frame: frame), True),
@@ -87,7 +100,9 @@ def test_a_new_key_within_a_used_one_or_in_its_place_is_refused(tmp_path, later,
 
 @pytest.mark.parametrize("split_bytes", [1 << 14, 1 << 25])
 @pytest.mark.parametrize("before", [0, 1, 10_000])
-@pytest.mark.parametrize("renamed", ['{"c": 1, "b": 1}', '{"A": 1}', '{"c": 1, "b": NaN}'])
+@pytest.mark.parametrize(
+    "renamed", ['{"c": 1, "b": 1}', '{"A": 1}', '{"c": 1, "b": NaN}', r'{"c": "\ud83d"}']
+)
 def test_a_renamed_key_is_refused_wherever_it_lies(tmp_path, renamed, before, split_bytes):
     write(tmp_path / "0.jsonl", usual := '{"a": 1, "b": 1}\n')
     write(tmp_path / "1.jsonl", f"{usual * before}{renamed}\n{usual}")

@@ -21,6 +21,12 @@ OBJECT = msgspec.json.Decoder(dict[str, msgspec.Raw])
 SURROGATE = re.compile(rb"\\u[dD][89a-fA-F]")
 _KEY_WITH_VALUE = r'"\s*:\s*[^\sn]'
 _TEXT_OR_NAN = re.compile(rb'("(?:[^"\\\n]++|\\.)*+")|NaN')
+# A backslash, a whole pair, or half of one.
+_ESCAPE = re.compile(rb"(?i)\\\\|\\ud[89ab]\w\w\\ud[c-f]\w\w|(\\ud[89a-f]\w\w)")
+
+
+def with_half_pairs_marked(data: bytes) -> bytes:
+    return _ESCAPE.sub(lambda found: rb"\ufffd" if found[1] else found[0], data)
 
 
 def with_nan_as(value: bytes, data: bytes) -> bytes:
@@ -190,9 +196,10 @@ def _keys_of(line: bytes) -> tuple[str, ...]:
 
 
 def _object_of(line: bytes) -> dict[str, msgspec.Raw]:
-    for text in line, with_nan_as(b"null", line) if b"NaN" in line else b"":
-        with suppress(msgspec.DecodeError, UnicodeDecodeError):
-            return OBJECT.decode(text)
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return OBJECT.decode(line)
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        return OBJECT.decode(with_half_pairs_marked(with_nan_as(b"null", line)))
     return {}
 
 

@@ -1,6 +1,5 @@
 """Reads files with one JSON object on each line."""
 
-import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -38,8 +37,6 @@ from drumline.data.sources.source import FRAME_BYTES, Tally
 from drumline.places.storage import File, Storage
 
 Spellings = tuple[tuple[str, str], ...]  # Columns, each with the key that a file has for it in another case.
-# A backslash, a whole pair, or half of one.
-_ESCAPE = re.compile(rb"(?i)\\\\|\\ud[89ab]\w\w\\ud[c-f]\w\w|(\\ud[89a-f]\w\w)")
 
 
 class _Origin(NamedTuple):
@@ -216,7 +213,7 @@ class NdjsonFormat:
         """Polars reads half of an escaped pair as a NUL. That is a bad value, if its column is needed."""
         if b"\\" not in data or not json_lines.SURROGATE.search(data):
             return frame
-        if (marked := _ESCAPE.sub(lambda found: rb"\ufffd" if found[1] else found[0], data)) == data:
+        if (marked := json_lines.with_half_pairs_marked(data)) == data:
             return frame
         other = json_lines.parse(marked, frame.schema)
         is_bad = pl.select(
