@@ -27,3 +27,11 @@ def test_a_table_of_0_4_0_that_has_lost_its_last_file_is_refused(tmp_path):
     pl.select(id=0).write_parquet(tmp_path / "part-00000-0-7c0c28aa.parquet")  # Of two.
     with pytest.raises(dl.InputError):
         dl.read_parquet(tmp_path).count()
+
+
+@is_open(AssertionError, "the outer folder rules the partition out before the inner one is listed")
+def test_a_key_that_one_unsampled_path_names_twice_goes_by_the_inner_folder(tmp_path):
+    for folder in [*(f"day={day}" for day in range(100)), "day=46/day=47"]:
+        pl.select(id=0).write_parquet(tmp_path / folder / "0.parquet", mkdir=True)
+    rows = dl.read_parquet(tmp_path)
+    assert rows.filter(day=47).collect().height == rows.collect().filter(day=47).height

@@ -83,6 +83,18 @@ def test_a_used_column_of_two_types_is_refused(tmp_path, format):
         read(days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2, "b": "1"}), columns=["b"], options=NAMED)
 
 
+@pytest.mark.parametrize("format", ["parquet", "csv", "ndjson"])
+def test_a_used_key_of_the_folders_must_not_be_in_a_file_too(tmp_path, format):
+    for day, row in enumerate([{"a": 1}, {"a": 2, "day": 7}]):
+        (folder := tmp_path / f"day={day}").mkdir()
+        days(folder, format, row)
+    rows = getattr(dl, f"read_{format}")(tmp_path, infer_schema_files=1)
+    assert read(rows, columns=["a"], options=NAMED)["a"].to_list() == [1, 2]
+    for use in {"columns": ["day"]}, {"columns": ["a"], "predicate": c("day") == 1}:
+        with pytest.raises(dl.InputError, match="'day'"):
+            read(rows, options=NAMED, **use)
+
+
 def test_columns_that_go_by_their_place_must_all_agree(tmp_path):
     write(tmp_path / "0.csv", "1,2\n")
     write(tmp_path / "1.csv", "0,1,2\n")

@@ -455,6 +455,7 @@ class FileSource:
                 calls_function,
                 self._conflicts,
                 self._folder_keys.intersection(self.window_keys),
+                [key for key in self.hive if key in used],
             )
             wanted = list(run)
             if self._refuses_open:

@@ -49,7 +49,8 @@ class ColumnRules:
         found, expected = dict.fromkeys(found), dict.fromkeys(expected)  # A table may have 20,000 columns.
         missing = [name for name in expected if name not in found]
         extra = [name for name in found if name not in expected]
-        if self.is_by_name and used is not None and len(missing) < len(expected) and found.keys() >= {*used}:
+        is_harmless = used is not None and {*used}.isdisjoint([*missing, *extra])
+        if self.is_by_name and is_harmless and len(missing) < len(expected):
             return None
         if missing and extra and (self.missing == "raise" or len(missing) == len(expected)):
             return (

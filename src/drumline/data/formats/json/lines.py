@@ -262,6 +262,14 @@ def refuse_keys_in_place_of(used: Collection[str], data: bytes, names: Collectio
         offset += len(line)
 
 
+def refuse_keys(keys: Collection[str], data: bytes) -> None:
+    """These are columns already, with values from elsewhere."""
+    if any(msgspec.json.encode(key) in data or not key.isascii() for key in keys):
+        for offset, found in _first_of_each_shape(data):
+            for key in (each for each in found if each in keys):
+                raise _on_new_key(offset, key)
+
+
 def _has_only(keys: tuple[str, ...], data: bytes) -> bool:
     """A quick proof, which builds no values."""
     key: Any = Literal[keys]  # type: ignore[valid-type]

@@ -122,8 +122,9 @@ class NdjsonFormat:
             own = _respelled(request, keys) if keys else request
             frame = self._parse(data, own)
             if self.is_guessed and own.used:
-                sparse = [key for key in own.used if key not in origin.keys and frame[key].has_nulls()]
+                sparse = [key for key in own.needed if key not in origin.keys and frame[key].has_nulls()]
                 json_lines.refuse_keys_in_place_of(sparse, data, own.schema)
+                json_lines.refuse_keys(own.path_keys, data)
             rows = frame.rename({key: name for name, key in keys.items()}, strict=False).lazy()
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
