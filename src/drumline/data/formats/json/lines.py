@@ -272,7 +272,7 @@ def refuse_keys(keys: Collection[str], data: bytes) -> None:
 
 def _has_only(keys: tuple[str, ...], data: bytes) -> bool:
     """A quick proof, which builds no values."""
-    key: Any = Literal[keys]  # type: ignore[valid-type]
+    key: Any = Literal[keys]
     try:
         msgspec.json.Decoder(dict[key, msgspec.Raw]).decode_lines(data)
     except (msgspec.DecodeError, UnicodeDecodeError):
