@@ -19,11 +19,11 @@ from tests.support.cluster import Cluster
 from tests.support.throttle import throttled
 
 PROGRAM = """
-import hashlib, json, sys, time
+import hashlib, json, os, sys, time
 import numpy as np
 import drumline as dl
 
-folder, workers, rows, slots = json.loads(sys.argv[1])
+folder, workers, rows, slots, naps = json.loads(sys.argv[1])
 sys.path.insert(0, folder)
 
 def fit(gang):
@@ -33,9 +33,16 @@ def fit(gang):
     x = np.random.default_rng(gang.rank).normal(size=(rows, 16)).astype(np.float32)
     batch = {"x": x, "y": x[:, 0] * x[:, 1]}
     gang.track(weights=model.weights, velocity=model.velocity)
+
+    def backward(piece):
+        if naps:
+            time.sleep(naps[os.path.exists(dl.runtime.context.current_worker().node.id)])
+            piece = {name: rows[:8] for name, rows in piece.items()}
+        return model.backward(piece["x"], piece["y"])
+
     for epoch in gang.epochs(10_000):
         for _ in epoch.batches(1):
-            model.update(gang.map_reduce(lambda piece: model.backward(piece["x"], piece["y"]), batch))
+            model.update(gang.map_reduce(backward, batch))
             if not gang.rank and not gang.step % 20:
                 digest = hashlib.sha256(model.weights).hexdigest()[:8]
                 print("mark", gang.step, time.time(), digest, flush=True)
@@ -65,8 +72,9 @@ def marks_of(job):
 def training(args, nodes, slots, bits):
     with breakable_cluster(Cluster) as cluster:
         cluster.up(nodes=nodes, slots=args.slots)
-        job = cluster.start(PROGRAM, json.dumps([str(NIGHTLY), args.workers, args.rows, slots]))
-        job.wait_for_output("mark")
+        naps = [args.nap_s, args.nap_s * args.slowness] if args.nap_s else None
+        job = cluster.start(PROGRAM, json.dumps([str(NIGHTLY), args.workers, args.rows, slots, naps]))
+        job.wait_for_output("mark 0 ")
         yield cluster, job
         if any(bits.setdefault(step, digest) != digest for step, _, digest in marks_of(job)):
             sys.exit("the runs did not have the same bits")
@@ -77,7 +85,7 @@ def fixed_ms(args, nodes, bits):
     steps_ms, slots = [], nodes * args.slots // args.workers
     for slots in {slots, max(slots // 2, 1)}:  # noqa: B020
         with training(args, nodes, slots, bits) as (_, job):
-            time.sleep(2)
+            job.wait_for_output("mark 40 ")
             steps_ms.append(step_ms(job, TIMED_S / 2))
     return min(steps_ms)
 
@@ -90,6 +98,7 @@ def main():
     parser.add_argument("--rows", type=int, default=8192, help="in a worker's batch")
     parser.add_argument("--slow", nargs="+", default=["0,1", "2,3", "0,1,2"], help="the nodes, in each phase")
     parser.add_argument("--slowness", type=float, default=5)
+    parser.add_argument("--nap-s", type=float, help="a piece sleeps so long, for a host with no idle cores")
     parser.add_argument("--settle-s", type=float, default=60)
     parser.add_argument("--one-width", type=int, help="and no range, as for a release that has none")
     args = parser.parse_args()
@@ -99,7 +108,11 @@ def main():
         for slow in phases:
             with contextlib.ExitStack() as faults:
                 for node in slow:
-                    faults.enter_context(throttled(cluster.pid(node), args.slowness))
+                    if args.nap_s:
+                        (cluster.work / node).touch()
+                        faults.callback((cluster.work / node).unlink)
+                    else:
+                        faults.enter_context(throttled(cluster.pid(node), args.slowness))
                 print(f"{time.time() - began:6.1f} s  slow: {' '.join(slow)}", file=sys.stderr)
                 time.sleep(args.settle_s)
                 found_ms.append(step_ms(job, TIMED_S))

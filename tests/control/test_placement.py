@@ -39,6 +39,11 @@ def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
     assert set(members(place(GangNeeds(256), machines(48, cores=8))).values()) == {8}
 
 
+@pytest.mark.parametrize(("count", "each"), [(47, 2), (20, 4), (8, 8)])
+def test_a_range_of_slots_starts_as_wide_as_the_cluster_holds(count, each):
+    assert set(members(place(GangNeeds(64, most_slots=8), machines(count, cores=8))).values()) == {each}
+
+
 def test_a_wish_is_met_in_its_order_and_the_fastest_other_node_stands_in():
     nodes, wish = machines(6), [("n04", 4, 4), ("n01", 2, 2), ("n02", 2, 2)]
     nodes[5] = replace(nodes[5], slowness=0.8)

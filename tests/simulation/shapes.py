@@ -41,7 +41,7 @@ class Setting:
 
 
 SETTINGS = {
-    "calm": Setting(uneven=0.1, tail=0.15, drift=0.05),
+    "calm": Setting(first_nodes=32, uneven=0.1, tail=0.15, drift=0.05),
     "uneven": Setting(nodes=34, first_nodes=32, uneven=0.7, tail=0.6, drift=0.2),
     "scattered": Setting(nodes=300, workers=256, first_nodes=128, most=1, work_s=0.003),
     "light steps": Setting(nodes=16, first_nodes=16, most=1, fewest=16, work_s=0.0002),
@@ -71,7 +71,7 @@ class Night:
         self.seats = [Seat(*each) for each in shape.items()]
         self.times = dict.fromkeys(range(len(shape)), Times())
         self.backoffs, self.racing = [Backoff(FIRST_WAIT_S) for _ in shape], {}
-        self.steps, self.seconds, self.mild = 0, 0, set()
+        self.steps = self.seconds = 0
 
     @property
     def shape(self):
@@ -118,6 +118,12 @@ class Night:
         require(self.policy.spent_s <= budget_s, "tries' budget", f"{self.policy.spent_s} of {budget_s} s")
         return self
 
+    def settle(self):
+        """Until the try that is under way has its verdict."""
+        while self.told and self.told[-1][1] == "shape tried":
+            self.second()
+        return self
+
     def second(self):
         it, kept = self.setting, math.exp(-1 / 120)
         self.drift = kept * self.drift + it.drift * math.sqrt(1 - kept**2) * self.random.normal(
@@ -143,7 +149,7 @@ class Night:
         outlook = Outlook(self.now_s, *sums, offers, it.run_s - self.now_s, 0, it.restart_s, 16)
         free = [t for t in self.times if t not in self.racing and self.now_s >= self.backoffs[t].until_s]
         teams = Teams(self.times, free, [each[1] for each in self.racing.values()], True, not it.is_one_host)
-        teams = teams._replace(resting=[t for t in self.mild - self.racing.keys() if t not in free])
+        teams = teams._replace(resting=[t for t in self.times.keys() - self.racing.keys() if t not in free])
         for order in self.policy.look(outlook, list(self.seats), teams):
             self.perform(order)
         if self.policy.restart_for:
@@ -152,12 +158,10 @@ class Night:
     def perform(self, order):
         match order:
             case Replace(team, None):
-                self.mild.discard(team)
                 self.backoffs[team].begin(self.now_s)
             case Replace(team, node, _, _, is_mild):
-                if team in self.mild and not is_mild:
+                if self.now_s < self.backoffs[team].until_s:
                     self.backoffs[team] = Backoff(FIRST_WAIT_S)
-                self.mild = self.mild | {team} if is_mild else self.mild - {team}
                 self.racing[team], self.races = (node, is_mild, self.now_s + RACE_S), self.races + 1
             case Check():
                 self.policy.is_checked = True
@@ -194,7 +198,7 @@ def main():
         rows = []
         for seed in range(5):
             night = Night(setting, seed)
-            first, early = night.present_s() / night.best_fixed_s(), night.run_until(300)
+            first, early = night.present_s() / night.best_fixed_s(), night.run_until(300).settle()
             early, best_s = early.present_s() / early.best_fixed_s(), []
             for end_s in range(600, 3601, 300):
                 best_s.append(night.run_until(end_s).best_fixed_s())

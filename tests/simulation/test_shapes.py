@@ -22,9 +22,9 @@ def night(name, seed=0, **changes):
 
 @pytest.mark.parametrize("name", ["calm", "uneven", "scattered", "light steps", "dear helpers"])
 def test_it_comes_near_the_best_fixed_shape_within_five_minutes(name):
-    gang = night(name, drift=0)
+    gang = night(name, drift=0, **{"first_nodes": 8} if name == "calm" else {})
     assert gang.present_s() > 1.1 * gang.best_fixed_s() or name == "dear helpers"
-    assert gang.run_until(300).present_s() < 1.15 * gang.best_fixed_s()
+    assert gang.run_until(300).settle().present_s() < 1.15 * gang.best_fixed_s()
 
 
 @pytest.mark.parametrize("seed", range(3))

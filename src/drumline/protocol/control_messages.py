@@ -359,6 +359,7 @@ class AdmitGang(Request[Placement], id=116):
     may_be_early: bool = False  # Its driver runs none of the user's code in an early one before `AwaitStart`.
     # Nodes, the hubs' first, each with its ranks and the workers that it must have room for.
     wish: list[tuple[str, int, int]] = []
+    most_slots: int = 0  # Without a wish, it is placed so that each rank has up to so many idle ones in all.
 
 
 class AwaitStart(Request[None], id=191):

@@ -8,7 +8,7 @@ nodes times the landmarks, and never with pairs of nodes.
 import heapq
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
 
 from drumline.control.scheduling.step_model import (
@@ -39,7 +39,8 @@ class GangNeeds:
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
     fewest: int | None = None  # If set, the ranks may share the room of so many.
     crashing: Collection[str] = ()  # This job's members keep dying on them. They count as troubled.
-    wish: Sequence[tuple[str, int, int]] = ()  # As in `AdmitGang`.
+    wish: Sequence[tuple[str, int, int]] = ()  # These two are as in `AdmitGang`.
+    most_slots: int = 0
 
 
 class _Option(NamedTuple):
@@ -75,7 +76,8 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
         if fewest <= _room(usable) < needs.workers and usable is not sound:
             return _by_rank(_shared(needs, usable))
         if _room(usable) >= needs.workers:
-            options = [option for nodes in _alike(needs, usable) for option in _options(needs, nodes)]
+            kinds = (_widest(needs, nodes) for nodes in _alike(needs, usable))
+            options = [option for nodes in kinds for option in _options(needs, nodes)]
             if needs.replicas > 1:
                 options = _with_most_twins(options, usable)
             limit_s = TIE * min(option.step_s for option in options)
@@ -174,6 +176,15 @@ def _alike(needs: GangNeeds, nodes: Sequence[Candidate]) -> list[Sequence[Candid
     # With a node to spare, a loss does not force the gang onto another kind.
     spare = [kind for kind in enough if _room(kind) - max(node.room for node in kind) >= needs.workers]
     return spare or enough or [nodes]
+
+
+def _widest(needs: GangNeeds, nodes: Sequence[Candidate]) -> Sequence[Candidate]:
+    """The same nodes, as if each member took the most slots with which the gang fits."""
+    for width in range(needs.most_slots * (needs.replicas == 1), nodes[0].slots_per_worker, -1):
+        rooms = {node: room for node in nodes if (room := node.room * node.slots_per_worker // width)}
+        if sum(rooms.values()) >= needs.workers:
+            return [replace(node, room=room, slots_per_worker=width) for node, room in rooms.items()]
+    return nodes
 
 
 def _options(needs: GangNeeds, nodes: Sequence[Candidate]) -> Iterator[_Option]:

@@ -79,6 +79,7 @@ async def admit(
     saved_step: int | None = None,
     may_be_early: bool = False,
     wish: Sequence[tuple[str, int, int]] = (),
+    most_slots: int = 0,
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever what it has said changes."""
     changed = asyncio.Event()
@@ -90,6 +91,7 @@ async def admit(
             request = replace(
                 admission(session, run, after, timeout_s, lent),
                 wish=list(wish),
+                most_slots=most_slots,
                 sizes=sizes,
                 has_yielded=has_yielded,
                 replicas=replicas,

@@ -176,7 +176,7 @@ class ReplicasState:
                 are_timed,
                 self._spans_machines,
                 tick.rows_need_slots,
-                [self.teams.index(team) for team in alone if team.is_mild and team not in free],
+                [self.teams.index(team) for team in alone if team not in free and not team.must_leave],
             )
             self._follow(tick.outlook, seen)
 
@@ -190,7 +190,7 @@ class ReplicasState:
             match order:
                 case p.Replace(index, node, cause, slowness, is_mild):
                     team, self._troubled_s = self.teams[index], self._now_s
-                    if team.is_mild and not is_mild:
+                    if self._now_s < team.backoff.until_s:  # The case is a new one.
                         team.backoff = Backoff(team.backoff.first_s)
                     team.cause, team.slowness, team.is_mild = cause, slowness, is_mild
                     self._add(team, node) if node else self._stay(team, TOO_FEW_SLOTS)

@@ -190,29 +190,39 @@ class Forecast:
         return swaps, +shape
 
     def layouts(self) -> Iterator[dict[str, int]]:
-        """For each limit on a turn, the fewest nodes that keep it. The best come first, and get the hubs."""
-        workers, limits, options = sum(self.shape.values()), self.limits, {}
+        """The best nodes come first in each, and get the hubs."""
+        workers = sum(self.shape.values())
+        for shares in self._shares(workers):
+            shape, left = {}, workers
+            for size, _, node in sorted(shares, key=lambda each: (-each[0], each[1])):
+                if left:
+                    shape[node] = min(size, left)
+                    left -= shape[node]
+            # Twice as many machines show whether more help, and at less risk.
+            is_near = len(shape) <= 2 * len(self.shape) or not self.spans_hosts
+            if not left and is_near and sum(self.rooms(shape)) >= (self.limits.fewest or workers):
+                yield dict(sorted(shape.items(), key=lambda each: self.turn_s(*each)))
+
+    def _shares(self, workers: int) -> Iterator[list[tuple[int, float, str]]]:
+        """Each node's ranks and turn: first with as many on each, and then the most within some turn."""
+        limits, options = self.limits, {}
         for node in self._usable:
             if sizes := limits.sizes(self._slots(node), workers):
                 bonus = BETTER if node in self.shape else 1
                 options[node] = sizes, [bonus * self.turn_s(node, size) for size in sizes]
+        for size in sorted({size for sizes, _ in options.values() for size in sizes}):
+            yield [
+                (size, s[sizes.index(size)], node) for node, (sizes, s) in options.items() if size in sizes
+            ]
         limit_s = min((turns_s[0] for _, turns_s in options.values()), default=math.inf)
         limit_s = max(limit_s, self._step_s / 100)
         while limit_s < 2 * self._step_s:
-            fitting = [
-                (-sizes[count - 1], turns_s[count - 1], node)
+            yield [
+                (sizes[count - 1], turns_s[count - 1], node)
                 for node, (sizes, turns_s) in options.items()
                 if (count := bisect_right(turns_s, limit_s))
             ]
-            shape, left, limit_s = {}, workers, limit_s * TURNS_GROW
-            for size, _, node in sorted(fitting):
-                if left:
-                    shape[node] = min(-size, left)
-                    left -= shape[node]
-            # Twice as many machines show whether more help, and at less risk.
-            is_near = len(shape) <= 2 * len(self.shape) or not self.spans_hosts
-            if not left and is_near and sum(self.rooms(shape)) >= (limits.fewest or workers):
-                yield dict(sorted(shape.items(), key=lambda each: self.turn_s(*each)))
+            limit_s *= TURNS_GROW
 
     def rooms(self, shape: Mapping[str, int]) -> list[int]:
         """For how many workers each of its nodes gives slots."""

@@ -9,6 +9,7 @@ SLOW = 1.3  # Times the usual.
 # A node's pace is trusted so long, and twice as long each time that it is found slow again.
 FIRST_TRUST_S, RECENT_S, LONGEST_S = 45.0, 20.0, 3 * 3600.0
 LESSON_S, LESSON_COSTS = 60.0, 100  # A lesson lasts for so many times its cost, and then doubles likewise.
+FIRST_REST_S, RESTS_GROW = 8.0, 4  # After layouts that gained nothing, unless the step grows.
 PAST_S = 120.0  # Nodes that have all become slow are held against their past for so long.
 
 Kind = tuple[str, int]  # Of shapes that are taken to be alike.
@@ -30,6 +31,7 @@ _NONE = _Entry(0, -math.inf, 0)
 class Ledger:
     def __init__(self) -> None:
         self.now_s = 0.0
+        self._rest = _NONE
         self._nodes: dict[str, _Entry] = {}
         self._lessons: dict[Kind, _Entry] = {}
         self._past: dict[tuple[int, int], _Entry] = {}  # By the ranks' width and the part of a pace.
@@ -63,6 +65,14 @@ class Ledger:
 
     def note_winner(self, kind: Kind) -> None:
         self._lessons.pop(kind, None)
+
+    def note_layout(self, has_gained: bool, step_s: float) -> None:
+        """New nodes may take the blame for any number of failures, as when one rank's own code is slow."""
+        for_s = 0 if has_gained else min(max(RESTS_GROW * self._rest.for_s, FIRST_REST_S), LONGEST_S)
+        self._rest = _Entry(step_s, self.now_s, for_s)
+
+    def rests_from_layouts(self, step_s: float) -> bool:
+        return self._rest.holds(self.now_s) and step_s < SLOW * self._rest.value
 
     def past(self, width: int) -> Pace:
         parts = (self._past.get((width, part), _NONE) for part in range(len(Pace._fields)))

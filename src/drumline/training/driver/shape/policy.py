@@ -29,9 +29,10 @@ FETCHING_SHARE = 0.1  # What it loses for an epoch, while new nodes collect thei
 MILD_RACING, GRAVE_RACING = 1 / 16, 1 / 4  # Of the teams, since a new replica's fetching slows the others.
 LEAST_RESTART_GAIN, LEAST_RESTART_SPAN = 0.1, 4
 HOPE = 0.85  # The forecast of another count of machines may be this much too long.
-WARMING_SPELLS, TRIAL_SPELLS = 2, 12
+UNEVEN = 1.1  # Nodes differ less for long than they seem to, so a layout that counts on it must gain more.
+# Shared machines drift by a fifth within a minute, so trials across hosts are longer.
+WARMING_SPELLS, TRIAL_SPELLS, HOSTS_TRIAL_SPELLS = 2, 12, 32
 CLEAR, TIE = 1.4, 1.04  # Ratios of steps: one that ends a trial early, and one that shows nothing.
-LEAST_HELPED = 0.2
 ORDER_STANDS_S = 300.0  # A gang that has not started again by then cannot save.
 CHECK_AGAIN_S, FAR_SLOWER = 60.0, 2
 
@@ -56,7 +57,7 @@ class Teams(NamedTuple):
     are_timed: bool = True  # Not while the gang waits for rows or for a replica.
     have_hub: bool = False
     spare_rows: bool = False  # Whether the free slots are needed to make the gang's rows.
-    resting: Sequence[int] = ()  # Those that would be free but for the wait after a mild case.
+    resting: Sequence[int] = ()  # Those that would be free but for the wait after an attempt.
 
 
 class Replace(NamedTuple):
@@ -171,7 +172,8 @@ class Policy:
             if self._consider(earlier, later, span, teams):
                 return
         is_busy = teams.racing or teams.spare_rows or self._trial
-        if later and count >= TRIAL_SPELLS and not is_busy and later.ratio_if_mended(later.shape) > 1 - GRAVE:
+        is_busy = is_busy or count < 1.5 * self._trial_spells  # Layouts go first.
+        if later and not is_busy and later.ratio_if_mended(later.shape) > 1 - GRAVE:
             self._try_width(later)
 
     def _consider(self, earlier: Forecast, later: Forecast, span: int, teams: Teams) -> bool:
@@ -187,14 +189,18 @@ class Policy:
         def gain_of(shape: Mapping[str, int]) -> float:
             return 1 - max(earlier.ratio(shape), later.ratio(shape))
 
-        hurried = (team for team in teams.resting if _is_slow(later, self._seats[team].node, FAR_SLOWER))
+        hurried = (
+            t
+            for t in self._mild.intersection(teams.resting)
+            if _is_slow(later, self._seats[t].node, FAR_SLOWER)
+        )
         free = {t: self._seats[t] for t in (*teams.free, *hurried) if self.spells.covers(t, 2 * span)}
         swaps, swapped = earlier.swaps(free)
         gain = gain_of(swapped)
         is_held = teams.racing and not (self.is_checked and self._spans_hosts)
         if span >= LEAST_RESTART_SPAN and not self._trial and not is_held:
             # It waits until it has lost what a restart costs, and only for what replicas cannot gain.
-            more = max(least, LEAST_RESTART_GAIN, GRAVE * (span == LEAST_RESTART_SPAN))
+            more = max(least, LEAST_RESTART_GAIN, GRAVE * (2 * span < self._trial_spells))
             to_beat = (1 - max(gain, 0)) * (1 - max(more, self._now.restart_s / seconds))
             if self._try_layout(earlier, later, to_beat, span, teams):
                 return True
@@ -210,7 +216,7 @@ class Policy:
             old = self._seats[team].node
             slowness = now.turn_s(old, now.shape[old]) / now.usual_turn_s(old)
             cause = _cause(now, old) if slowness > TIE else f"node {node} promises shorter turns"
-            (self._mild.add if is_mild else self._mild.discard)(team)
+            (self._mild.add if is_mild and slowness < FAR_SLOWER else self._mild.discard)(team)
             if slowness > FAR_SLOWER and not (self._spans_hosts or self._ledger.was_slow(old)):
                 self._ledger.doubt_nodes()  # One has changed, so others may have, and no samples show it.
             if node:
@@ -243,14 +249,20 @@ class Policy:
         self, earlier: Forecast, later: Forecast, to_beat: float, span: int, teams: Teams
     ) -> bool:
         def believed(forecast: Forecast, shape: Mapping[str, int]) -> float:
+            # One node may have the ranks that are left over.
+            ratio = forecast.ratio(shape) * (UNEVEN if len(set(sorted(shape.values())[1:])) > 1 else 1)
             if error := self._ledger.error_of(_kind(shape)):
-                return forecast.ratio(shape) * error
-            is_new = _kind(shape) != _kind(forecast.shape)
+                return ratio * error
+            is_new = _kind(shape) != _kind(forecast.shape) and 2 * span >= self._trial_spells
             is_real = forecast.spans_hosts or forecast.width(shape) != forecast.width(forecast.shape)
-            return forecast.ratio(shape) * (HOPE if is_new and is_real else 1)
+            return ratio * (HOPE if is_new and is_real else 1)
 
-        cost_s = 2 * self._now.restart_s + max(TRIAL_SPELLS, span) * SPELL_S * (CLEAR - 1)
-        if to_beat <= 0 or not self._affords(1, cost_s):
+        cost_s = 2 * self._now.restart_s + max(self._trial_spells, span) * SPELL_S * (CLEAR - 1)
+        if (
+            to_beat <= 0
+            or not self._affords(1, cost_s)
+            or self._ledger.rests_from_layouts(self.spells.step_s(span))
+        ):
             return False
         shape = min(earlier.layouts(), key=lambda each: (believed(earlier, each), len(each)), default=None)
         if not shape or (ratio := max(believed(earlier, shape), believed(later, shape))) > to_beat:
@@ -282,7 +294,7 @@ class Policy:
         for most in limits.most if 2 * width >= widest else 2 * width, max(width // 2, limits.least):
             if min(most, widest) != width and not self._ledger.error_of(("slots", min(most, widest))):
                 if self._affords(LEAST_RESTART_GAIN, TRIAL_SPELLS * SPELL_S / 4):
-                    self._begin_trial(dict(now.shape), most, now, self._now.steps, TRIAL_SPELLS // 2)
+                    self._begin_trial(dict(now.shape), most, now, self._now.steps, self._trial_spells // 2)
                 return
 
     def _affords(self, gain: float, cost_s: float, epoch_s: float = 0) -> bool:
@@ -300,7 +312,7 @@ class Policy:
         """A gain that needed long spans to show needs as long a trial."""
         home = dict(now.shape), self.most
         self._trial = Trial(shape, most, home, self.spells.step_s(2 * span), now, self._now.now_s, steps)
-        self._trial.spells = max(TRIAL_SPELLS, span)
+        self._trial.spells = max(self._trial_spells, span)
         self._use_slots(most)
         text = f"tries {self._describe(shape, now)}, against steps of {in_ms(self._trial.home_s)}"
         self._out.append(Tell("shape tried", text))
@@ -308,7 +320,9 @@ class Policy:
     def _judge(self, trial: Trial, teams: Teams) -> None:
         (home, home_most), before = trial.home, trial.forecast
         self.wish = self.wish and _wish(home, before)  # If the gang is lost meanwhile.
-        if (measured := len(self.spells.steps_s) - WARMING_SPELLS) < trial.spells // 4:
+        if (measured := len(self.spells.steps_s) - WARMING_SPELLS) < trial.spells // (
+            2 if self._spans_hosts else 4
+        ):
             return
         step_s = self.spells.step_s(measured)
         ratio, shape = step_s / trial.home_s, _shape_of(self._seats)
@@ -316,18 +330,21 @@ class Policy:
             return
         lost_s = self._now.now_s - trial.began_s - (self._now.steps - trial.began_steps) * trial.home_s
         is_live = trial.most != home_most
-        goes_back = ratio > (1 / TIE if is_live or len(shape) > len(home) else TIE)
+        goes_back = ratio > (1 / TIE if is_live or _kind(shape) != _kind(home) else TIE)
         lost_s = max(lost_s, 0) + (self._now.restart_s if goes_back and not is_live else 0)
         self.spent_s, self._trial = self.spent_s + lost_s, None
         span = min(self.spells.count, measured)
         now = self._forecast(span, 0, teams) if span else None
         if is_live:
             if now:
-                self.limits = replace(self.limits, helped=min(max(now.helped_since(before), LEAST_HELPED), 1))
+                self.limits = replace(
+                    self.limits, helped=(self.limits.helped + min(max(now.helped_since(before), 0), 1)) / 2
+                )
             self._ledger.note_loser(
                 ("slots", before.width(home, self._limits(self.most) if goes_back else None)), 1, lost_s
             )
         else:
+            self._ledger.note_layout(ratio < 1 / TIE, trial.home_s)
             self._learn_layout(trial, shape, now, ratio, goes_back, lost_s)
         tried, old = self._describe(shape, before), self._describe(home, before, before.limits)
         if goes_back:
@@ -387,8 +404,11 @@ class Policy:
         return replace(self.limits, most=max(self.limits.least, min(most, self._now.useful_slots)))
 
     def _describe(self, shape: Mapping[str, int], forecast: Forecast, limits: Limits | None = None) -> str:
-        width = forecast.width(shape, limits or self._limits(self.most))
-        slots = f" with {width} slot{'s' * (width > 1)} for a rank" * (self.limits.most > self.limits.least)
+        widths = sorted(
+            {forecast.width({n: ranks}, limits or self._limits(self.most)) for n, ranks in shape.items()}
+        )
+        slots = f"{f'{widths[0]} to ' * (len(widths) > 1)}{widths[-1]} slot{'s' * (widths[-1] > 1)}"
+        slots = f" with {slots} for a rank" * (self.limits.most > self.limits.least)
         return f"{len(shape)} node{'s' * (len(shape) > 1)}{slots}"
 
     def _forecast(self, span: int, ago: int, teams: Teams) -> Forecast | None:
@@ -407,6 +427,10 @@ class Policy:
             node = self._seats[team].node
             paces[node] = max(pace, paces.get(node, pace), key=sum)
         return Forecast(shape, paces, timed[1], offers, limits, self._ledger.standings(), past)
+
+    @property
+    def _trial_spells(self) -> int:
+        return HOSTS_TRIAL_SPELLS if self._spans_hosts else TRIAL_SPELLS
 
     @property
     def _spans_hosts(self) -> bool:

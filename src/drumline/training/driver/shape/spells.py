@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Mapping
-from statistics import harmonic_mean, median_low
+from statistics import median, median_low
 from typing import NamedTuple
 
 from drumline.training.driver.replicas.timing import FEWEST_CALLS, Times
@@ -31,8 +31,8 @@ class Spells:
         self._calls = self._steps = 0.0
 
     def step_s(self, spells: int) -> float:
-        """Over the last ones. A long pause, as for a validation, weighs no more than any other."""
-        return harmonic_mean(list(self.steps_s)[-spells:])
+        """Over the last ones. A validation, or a short spell of stolen time, does not count."""
+        return median(list(self.steps_s)[-spells:])
 
     def add(self, steps: int, seconds: float, times: Mapping[int, Times]) -> bool:
         """All are running sums. Returns whether a spell has ended."""
