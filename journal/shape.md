@@ -79,6 +79,30 @@ So a warm standby would gain about 4% more under spells, and we did not build on
 | A node that was slow can be tried again by a restart | On one host that cost 8 s at 2.5 times the step, again and again | A replica races there first |
 | One wait after each attempt will do | A team that had lost such races could not leave a node that then became five times slower | A grave case does not wait for a mild one |
 | A second of evidence is worth as much at any span | A hiccup of 0.6 s across two spells caused a race | The shortest span needs a quarter of the step |
+| Lessons by the count of machines bound the restarts | When one rank's own code was slow, each new node took the blame, and four restarts failed in five minutes | Layouts rest after each failure, four times as long each time, unless the step grows |
+
+## On 48 real machines
+
+**Question.** Does a range come within 1.1 times bare sockets, and beat 0.7.0 with four slots? **The first version did neither.**
+These are single turns of `turns.py` with no rows, in this order, on 47 fairly calm machines of 8 cores. Runs of equal length had equal bits.
+
+| 64 workers with pieces, unless said | Mean step, ms |
+|---|---|
+| 0.7.0, 4 slots | 16.2 |
+| The range (1, 8), for 10,000 steps of a night's plan | **20.5,** and 19.8 in its last half, with four restarts |
+| Bare sockets, on the best 32, 16 and 8 | 13.9, 12.9, 19.1 |
+| This code, 4 slots; then 0.7.0 and this code with 2 | 15.5; 17.7, 20.7 |
+| 0.7.0, 4 slots; this code, with a night's plan | 20.9; 17.6 |
+| 256 plain workers: 0.7.0; this code, with a night's plan | 18.8; 14.1 |
+
+The same design took 16.2 and 20.9 ms six minutes apart, so no single pair proves much. But the range's course showed four faults:
+
+| What it did | Now |
+|---|---|
+| It began on 15 nodes with 2 slots, and needed three restarts to reach 32 | It starts as wide as the free slots allow |
+| It kept 8 nodes at 20.0 ms against 19.6, as a tie | Another count of nodes must gain 4% |
+| Its try of 32 nodes had 1 to 4 ranks on each, by differences that did not last | Even layouts are offered too, and an uneven one must promise a tenth more |
+| Two robbed machines in the last seconds of a trial of 12 s decided it | Trials across hosts take 32 s or more, and compare medians |
 
 ## Limits
 

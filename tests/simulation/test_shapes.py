@@ -84,9 +84,9 @@ def test_a_short_run_cannot_afford_a_restart():
 
 def test_it_stops_moving_ranks_whose_own_code_is_slow():
     gang = night("calm", nodes=8, workers=4, first_nodes=4, most=1, own_code=3, **STILL).run_until(1800)
-    restarts, races = len(gang.restarts), gang.races
+    restarts, spent_s = len(gang.restarts), gang.policy.spent_s
     gang.run_until(3600)
-    assert len(gang.restarts) - restarts <= 2 and gang.races - races <= 8
+    assert len(gang.restarts) - restarts <= 2 and gang.policy.spent_s - spent_s < 0.02 * 1800
 
 
 def test_a_slower_machine_gets_fewer_ranks_and_no_hub():

@@ -51,6 +51,9 @@ class Ledger:
             for_s = min(max(earlier.for_s * (1 if earlier.holds(self.now_s) else 2), for_s), LONGEST_S)
         self._nodes[node] = _Entry(max(standing.work_s, 0.01), self.now_s, for_s, standing.far_s)
 
+    def forget_node(self, node: str) -> None:
+        self._nodes.pop(node, None)
+
     def doubt_nodes(self) -> None:
         self._nodes = {node: each._replace(for_s=RECENT_S) for node, each in self._nodes.items()}
 

@@ -134,6 +134,7 @@ class Policy:
         self._now, self._out, self._ledger.now_s = now, [], now.now_s
         for team in (team for team, seat in enumerate(self._seats) if seat != seats[team]):
             self.spells.note_moved(team)
+            self._ledger.forget_node(seats[team].node)  # It has won a race.
             # On one host, long spans would still show what the move has cured.
             if not (team in self._mild or self._trial or self._spans_hosts):
                 self.spells = Spells()
@@ -206,7 +207,8 @@ class Policy:
                 return True
         if gain >= least and self._affords(gain, RACE_S * RACE_SHARE, self._now.epoch_s):
             return self._replace(swaps, later, gain < GRAVE, teams)
-        return self._try_last_resort(earlier, later, max(least, GRAVE), free, teams)
+        is_promising = gain >= LEAST_RESTART_GAIN  # Then a longer span may show that gain.
+        return not is_promising and self._try_last_resort(earlier, later, max(least, GRAVE), free, teams)
 
     def _replace(self, swaps: Mapping[int, str | None], now: Forecast, is_mild: bool, teams: Teams) -> bool:
         # A mild case may take an epoch, so a grave one does not wait for it.
