@@ -159,6 +159,8 @@ class Night:
         match order:
             case Replace(team, None):
                 self.backoffs[team].begin(self.now_s)
+            case Replace(team, node) if not self.has_room(team, node):  # The controller refuses it.
+                self.backoffs[team].begin(self.now_s)
             case Replace(team, node, _, _, is_mild):
                 if self.now_s < self.backoffs[team].until_s:
                     self.backoffs[team] = Backoff(FIRST_WAIT_S)
@@ -167,6 +169,10 @@ class Night:
                 self.policy.is_checked = True
             case Tell(kind, text):
                 self.told.append((self.now_s, kind, text))
+
+    def has_room(self, team, node):
+        racing = sum(self.seats[other].ranks for other, each in self.racing.items() if each[0] == node)
+        return self.shape[node] + racing + self.seats[team].ranks <= self.setting.slots
 
     def end_race(self, team, step_s):
         node, moved = self.racing.pop(team)[0], list(self.seats)

@@ -42,7 +42,7 @@ if kind == "widths":
 else:  # The forecast and the verdict do not depend on this host's load.
     policy.Forecast.ratio = lambda self, shape: len(shape) / len(self.shape)
     spells.SPELL_S = 0.2
-    policy.BUDGET, policy.TRIAL_SPELLS, policy.TIE = 1, 4, 100 if kind == "faster" else 0.01
+    policy.BUDGET, policy.TRIAL_SPELLS, policy.TIE = 1, 4, 0.01 if kind == "faster" else 100
     policy.Forecast.layouts = lambda self: [{max(self.shape): 2}]
     policy.Policy._replace = lambda *_: False
 result = dl.train(fit, dl.range(32_000), workers=2, **options)

@@ -133,7 +133,11 @@ class Policy:
         self.spent_s += RACE_SHARE * (now.now_s - self._now.now_s) * bool(teams.racing and self._seats)
         self._now, self._out, self._ledger.now_s = now, [], now.now_s
         for team in (team for team, seat in enumerate(self._seats) if seat != seats[team]):
-            self.spells.note_moved(team)
+            for other, seat in enumerate(
+                seats
+            ):  # Its old and new neighbours' share of slots has changed too.
+                if seat.node in (seats[team].node, self._seats[team].node):
+                    self.spells.note_moved(other)
             self._ledger.forget_node(seats[team].node)  # It has won a race.
             # On one host, long spans would still show what the move has cured.
             if not (team in self._mild or self._trial or self._spans_hosts):
@@ -170,6 +174,9 @@ class Policy:
                 self._ledger.note_usual(
                     later.width(later.shape), Pace._make(map(max, earlier.present, later.present))
                 )
+            for node in later.shape if span == 1 and not self._spans_hosts else ():
+                if all(_is_slow(each, node, FAR_SLOWER) for each in (earlier, later)):
+                    self._note(node, later)
             if self._consider(earlier, later, span, teams):
                 return
         is_busy = teams.racing or teams.spare_rows or self._trial
@@ -219,11 +226,9 @@ class Policy:
             slowness = now.turn_s(old, now.shape[old]) / now.usual_turn_s(old)
             cause = _cause(now, old) if slowness > TIE else f"node {node} promises shorter turns"
             (self._mild.add if is_mild and slowness < FAR_SLOWER else self._mild.discard)(team)
-            if slowness > FAR_SLOWER and not (self._spans_hosts or self._ledger.was_slow(old)):
-                self._ledger.doubt_nodes()  # One has changed, so others may have, and no samples show it.
             if node:
                 self._raced[team] = now.moved(self._seats[team], node)
-            self._ledger.note_node(old, now.standing(old))
+            self._note(old, now)
             # If all have become slow, the loop's own work may have grown.
             is_alike = slowness < SLOW or now.usual.work_s < now.present.work_s
             self._out.append(Replace(team, node, cause, slowness, is_mild or is_alike))
@@ -282,7 +287,7 @@ class Policy:
                 self._out.append(Check(f"it may be faster on {self._describe(shape, later)}"))
             return is_due
         for node in later.shape:
-            self._ledger.note_node(node, later.standing(node))
+            self._note(node, later)
         self._begin_trial(shape, self.most, later, 0, span)
         worst = max(later.shape, key=lambda node: later.turn_s(node, later.shape[node]))
         because = f", because {_cause(later, worst)}" if _is_slow(later, worst) else ""
@@ -401,6 +406,11 @@ class Policy:
         self.spells.interrupt()
 
     # Forecasts.
+
+    def _note(self, node: str, now: Forecast) -> None:
+        if _is_slow(now, node, FAR_SLOWER) and not (self._spans_hosts or self._ledger.was_slow(node)):
+            self._ledger.doubt_nodes()  # One has changed, so others may have, and no samples show it.
+        self._ledger.note_node(node, now.standing(node))
 
     def _limits(self, most: int) -> Limits:
         return replace(self.limits, most=max(self.limits.least, min(most, self._now.useful_slots)))
