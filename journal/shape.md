@@ -104,6 +104,23 @@ The same design took 16.2 and 20.9 ms six minutes apart, so no single pair prove
 | Its try of 32 nodes had 1 to 4 ranks on each, by differences that did not last | Even layouts are offered too, and an uneven one must promise a tenth more |
 | Two robbed machines in the last seconds of a trial of 12 s decided it | Trials across hosts take 32 s or more, and compare medians |
 
+## The final design's figures
+
+In the simulator, over the best even shape on the truly best machines, for four seeds:
+
+| Fleet | At the start | After 5 minutes | From then to half an hour, with its tries |
+|---|---|---|---|
+| Calm | 1.04 to 1.06 | 1.01 to 1.08 | 1.03 to 1.05 |
+| Uneven | 1.46 to 1.99 | 1.03 to 1.20 | 1.14 to 1.19 |
+| Light steps, with `min_workers` | 1.62 to 1.71 | 1.00 to 1.01 | 0.99 to 1.00 |
+| Dear helpers | 1.55 to 2.72 | 1.00 three times, and 1.46 | 0.96 to 1.32 |
+
+On its model of one host, 158 of 160 fivefold changes were followed to within 1.15 of the best in a minute. The other two stood at 1.65 and 1.67.
+
+**On a real host that target is not shown.** `benchmarks.training.shapes --nap-s 0.004` ran three times side by side, on 32 cores with a load of 36 to 205. All bits were equal.
+Two slow nodes of four gave 1.06, 1.07 and 1.09. The other two then gave 1.14, 1.15 and 3.08, and three slow nodes 1.19, 1.62 and 2.72.
+Teams move one at a time there, and a race on a node that is also slow takes 4 to 6 s. We did not time the throttled form on a quiet host.
+
 ## Limits
 
 - A trial compares two stretches of time. A spell of stolen time in one can give the wrong verdict, which stands until the next look.

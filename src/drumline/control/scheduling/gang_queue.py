@@ -441,8 +441,8 @@ class GangQueue:
         past = ticket.processor, ticket.previous, request.avoid, request.avoid_pairs
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
         room = self._ready_for(ticket, room, troubled) if ticket.restarting else room
-        limits = troubled, ticket.workers, request.crashing, request.wish, request.most_slots
-        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, request.replicas, *limits)
+        limits = request.replicas, troubled, ticket.workers, request.crashing
+        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, *limits, request.wish, request.most_slots)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         placed, machines = place(needs, candidates), self._table.machines
         assert len(placed) == ticket.ranks, "a gang is placed only where it fits"

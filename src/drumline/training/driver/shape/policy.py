@@ -179,7 +179,7 @@ class Policy:
                     self._note(node, later)
             if self._consider(earlier, later, span, teams):
                 return
-        is_busy = teams.racing or teams.spare_rows or self._trial
+        is_busy = bool(teams.racing or teams.spare_rows or self._trial)
         is_busy = is_busy or count < 1.5 * self._trial_spells  # Layouts go first.
         if later and not is_busy and later.ratio_if_mended(later.shape) > 1 - GRAVE:
             self._try_width(later)
