@@ -43,4 +43,4 @@ A dead node is not forgotten by itself: it may hold a checkpoint that old record
 ## A node that joins before it has read its checkpoints
 
 A node checked every copy against its digests before it joined, and a job that needed it gave up after 300 s. It now checks 256 MiB first, and of the rest only that the files are there and long enough. Those are checked right after, newest first.
-Keeping them out of its registration until then was not an option, since the leader judges the age of its records by that list. A copy that is unchecked is checked before it notes a commit, and readers check every part anyway.
+Keeping them out of its registration until then was not an option, since the leader judges the age of its records by that list. Readers check every part anyway, but the leader [counts a copy as saved](bugs/unread-copies-counted-as-saved.md) only after its check.

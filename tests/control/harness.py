@@ -36,6 +36,7 @@ class FakeNode:
         self.witness, self.term_id = None, ""
         self.versions, self.processor = {}, messages.Processor()
         self.ailments, self.copied_bytes = messages.Ailments(), {}
+        self.has_checked = True
         self.pid = 0  # With one, it is on the leader's host.
 
 
@@ -144,7 +145,7 @@ class Bench:
         self._by_peer[peer] = node
         leader = self.send(messages.FindLeader(), peer).result()
         node.cluster = node.cluster or leader.cluster
-        copies = [messages.HeldCopy(*copy) for copy in node.copies.items()]
+        copies = [messages.HeldCopy(*copy, node.has_checked) for copy in node.copies.items()]
         drivers = [order.caller for order in node.drivers]
         report = messages.Register(
             node.info, 0, "", node.versions, node.cluster, node.term, node.leases, drivers, copies

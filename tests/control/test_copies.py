@@ -145,6 +145,27 @@ def test_a_doubted_copy_goes_only_once_two_sound_ones_exist(nodes):
     assert any(isinstance(each, DropCopies) for each in bench.notices[node.peer]) == (nodes == 3)
 
 
+def test_nothing_is_deleted_on_the_strength_of_copies_that_nobody_has_read():
+    bench = Bench(nodes=3)
+    program, run = start(bench)
+    program.commit(run, 1).result()
+    bench.wait(0.2)
+    older = dict((third := bench.nodes["n2"]).copies)
+    program.commit(run, 2, final=True).result()
+    bench.wait(0.2)
+    newest, third.copies, third.is_slow = dict(bench.nodes["n0"].copies), older, True
+    for id in "n0", "n1":
+        bench.nodes[id].has_checked, bench.nodes[id].is_slow = False, True
+    bench.restart_controller()
+    bench.wait(4)
+    bench.send(UnnotedCopies([], list(newest)), third.peer).result()
+    assert steps_on(bench, "n2") == [1]
+    assert not any(isinstance(each, DropCopies) for each in bench.notices[third.peer])
+    bench.catch_up("n0"), bench.catch_up("n1")
+    bench.wait(0.2)
+    assert 1 not in steps_on(bench, "n2") and bench.nodes["n0"].copies == newest
+
+
 def test_copies_of_a_run_that_the_records_merely_lack_are_kept():
     bench = Bench()
     program, run = start(bench)

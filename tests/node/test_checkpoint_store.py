@@ -411,12 +411,13 @@ def test_copies_beyond_the_first_bytes_are_offered_at_once_and_checked_after(tmp
         monkeypatch.setattr(vault, "CHECKED_FIRST_BYTES", 0)
         store = started()
         assert {copy.artifact for copy in store.copies} == {sound, rotten, unnoted}
+        assert not any(copy.is_checked for copy in store.copies)
         with pytest.raises(DataLostError):
             await store.note_commit(unnoted, 1)
         scrubbing = asyncio.create_task(store.scrub_forever())
         await until(lambda: lost == [unnoted, rotten])
+        await until(lambda: store.copies == [HeldCopy(sound, None, is_checked=True)])
         scrubbing.cancel()
-        assert [copy.artifact for copy in store.copies] == [sound]
 
     monkeypatch.setenv("DRUMLINE_TOKEN", KEY.decode())
     asyncio.run(scenario())

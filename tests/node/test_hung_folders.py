@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import threading
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -92,7 +93,7 @@ async def test_a_leader_does_not_wait_for_a_dead_nodes_folder(rig, monkeypatch):
 
     mended, was_mended = threading.Event(), []
     monkeypatch.setattr(neighbours, "_mark_of", hung)
-    server = ControllerServer(ControllerConfig(id="c0", dir="", address=""), None)
+    server = ControllerServer(ControllerConfig(id="c0", dir="", address=""), SimpleNamespace())
     server._decide(Machine(), effects.TimePassed(0))
     assert not was_mended
     mended.set()

@@ -83,6 +83,7 @@ class CheckpointStore:
         self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
         self._identified: dict[Artifact, Path] = {}  # Those of them whose labels say what they are.
         self._unchecked: set[Artifact] = set()  # Held, and not read since the node began.
+        self._first_checks = asyncio.Lock()  # The leader asks for all at once.
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -101,7 +102,9 @@ class CheckpointStore:
 
     @property
     def copies(self) -> list[HeldCopy]:
-        return [HeldCopy(artifact, held.revision) for artifact, held in self._held.items()]
+        return [
+            HeldCopy(each, held.revision, each not in self._unchecked) for each, held in self._held.items()
+        ]
 
     @property
     def doubted(self) -> list[Artifact]:
@@ -173,9 +176,11 @@ class CheckpointStore:
 
     async def note_commit(self, artifact: Artifact, revision: int) -> None:
         if artifact in self._unchecked:
-            await self.check(artifact)
+            await self._check_once(self._find(artifact))
         async with self._naming:
             held = self._find(artifact)
+            if artifact in self._unchecked:
+                raise DiskError(f"its copy of {artifact.owner} could not be checked")
             if (noted := held.revision) is None or noted < revision:
                 with self._disk_errors():
                     await off_loop(files.note_commit, held.layout, revision)
@@ -218,8 +223,7 @@ class CheckpointStore:
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
         for held in sorted(self._held.values(), key=lambda each: each.revision or 0, reverse=True):
-            if held.layout.artifact in self._unchecked:
-                await self._verify(held)
+            await self._check_once(held)
         async for _ in every(SCRUB_INTERVAL_S):
             for held in list(self._held.values()):
                 await asyncio.sleep(held.layout.size / SCRUB_BYTES_PER_S)
@@ -261,6 +265,11 @@ class CheckpointStore:
 
     def _is_held(self, held: _HeldArtifact) -> bool:
         return self._held.get(held.layout.artifact) is held
+
+    async def _check_once(self, held: _HeldArtifact) -> None:
+        async with self._first_checks:
+            if held.layout.artifact in self._unchecked:
+                await self._verify(held)
 
     async def _verify(self, held: _HeldArtifact) -> None:
         try:

@@ -44,10 +44,9 @@ class FindLeader(Request[Leader], id=2046540883, omit_defaults=True):  # As ever
 
 
 class HeldCopy(Struct, frozen=True):
-    """An artifact on a node's disk that matches its digests."""
-
     artifact: Artifact
     revision: int | None  # None until its commit is noted.
+    is_checked: bool = True  # Against its digests. If not, a `NoteCommit` has that done.
 
 
 class Witness(Struct, frozen=True):

@@ -279,7 +279,9 @@ class Copies:
         for copy in copies:
             if self.recorded(owner := copy.artifact.owner) == copy.artifact:
                 self._unfinished[owner] = None
-                self._add_holder(self._copy_sets[owner], member, noted=copy.revision is not None)
+                # Nothing is confirmed, pruned or drained on the strength of a copy that nobody has read.
+                noted = copy.revision is not None and copy.is_checked
+                self._add_holder(self._copy_sets[owner], member, noted, copy.revision)
             elif copy_set := self._copy_sets.get(copy.artifact.run):
                 copy_set.unpruned[member.info.id] = copy_set.earlier_holders[member.info.id] = None
                 self._prune(copy_set)
@@ -453,7 +455,9 @@ class Copies:
             return False
         return separation(holders.values()).hosts > 1 or not self._membership.spans_hosts
 
-    def _add_holder(self, copy_set: CopySet, member: MemberNode, noted: bool) -> None:
+    def _add_holder(
+        self, copy_set: CopySet, member: MemberNode, noted: bool, since: int | None = None
+    ) -> None:
         node = member.info.id
         copy_set.holders[node] = member
         self._owners_on.setdefault(node, {})[copy_set.artifact.owner] = None
@@ -461,9 +465,8 @@ class Copies:
             copy_set.noted[node] = member.info
             self._acknowledge(copy_set)
         else:
-            self._outbox.at_once(
-                Order(member.peer, NoteCommit(self.term, copy_set.artifact, copy_set.revision))
-            )
+            note = NoteCommit(self.term, copy_set.artifact, copy_set.revision if since is None else since)
+            self._outbox.at_once(Order(member.peer, note))
 
     def _acknowledge(self, copy_set: CopySet) -> None:
         copy_set = self._copy_sets[copy_set.artifact.run]
