@@ -79,5 +79,4 @@ def test_none_of_the_users_code_runs_beside_a_paused_member(make_cluster, meanwh
     (cluster.work / "go").touch()
     assert json.loads(job.wait().stdout.splitlines()[-1]) == [sum(range(4000))] * 2
     seen = set((cluster.work / "seen").read_text().splitlines())
-    print(cluster.cli("events").stdout)
     assert seen == {"imported False", "unpickled False", "called False"}
