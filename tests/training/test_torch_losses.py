@@ -11,6 +11,7 @@ torch = pytest.importorskip("torch")
 losses = importlib.import_module("drumline.torch.losses")
 cross_entropy, mse_loss = torch.nn.functional.cross_entropy, torch.nn.functional.mse_loss
 CLASSES = torch.tensor([1.0, 5, 20])
+BARE = "ddp", "plain"  # Without Lightning.
 
 
 def each_row(x, y):
@@ -37,6 +38,18 @@ KNOWN = {
     "two means": lambda x, y, w: (each_row(x, y) * CLASSES[y]).mean() / CLASSES[y].mean(),
     "two heads": lambda x, y, w: torch.stack([cross_entropy(each, y, CLASSES) for each in (x, -x)]).sum(),
     "a term that is off": lambda x, y, w: cross_entropy(x, y, CLASSES) + 0 * x.mean(),
+    "rows, averaged again": lambda x, y, w: cross_entropy(x, y).mean(),
+    "rows, then columns": lambda x, y, w: x.square().mean(0).mean(),
+    "rows, then weighted columns": lambda x, y, w: (x.square().mean(0) * CLASSES).sum() / 3,
+    "columns, then rows": lambda x, y, w: x.square().mean(-1).mean(),
+    "squeezed rows": lambda x, y, w: x[:, 0].squeeze().square().mean(),
+    "smoothed, averaged again": lambda x, y, w: cross_entropy(x, tokens(y), label_smoothing=0.1).mean(),
+    "a mask, divided first": lambda x, y, w: (each_row(x, y) * (y > 0) / (y > 0).sum()).sum(),
+}
+UNSEEN = {
+    "weights that add up to one": lambda x, y, w: (each_row(x, y) * (CLASSES[y] / CLASSES[y].sum())).sum(),
+    "a clamped count": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() / (y > 0).sum().clamp(min=1),
+    "columns of two means": lambda x, y, w: (x.square().mean(0) + x.abs().mean(0)).mean(),
 }
 UNCLEAR = {
     "different things": lambda x, y, w: cross_entropy(x, y, CLASSES) + x.square().mean(),
@@ -59,14 +72,32 @@ def judged(way, shares):
     return losses.weights_of(ranks), gradients
 
 
+def error_of(way, sizes):
+    ids = torch.arange(sum(sizes))
+    weights, gradients = judged(way, ids.split(sizes))
+    mean = sum(weight * each for weight, each in zip(weights, gradients, strict=True) if weight) / len(ids)
+    return (mean - judged(way, [ids])[1][0]).abs().max()
+
+
 @pytest.mark.parametrize("way", KNOWN)
 @pytest.mark.parametrize("sizes", [[4, 4, 4], [2, 4, 3], [5, 1], [1, 1, 1, 1]])
 def test_the_ranks_weights_give_one_processs_gradient(way, sizes):
-    ids = torch.arange(sum(sizes))
-    weights, gradients = judged(KNOWN[way], ids.split(sizes))
-    mean = sum(weight * each for weight, each in zip(weights, gradients, strict=True) if weight) / len(ids)
-    assert torch.allclose(mean, judged(KNOWN[way], [ids])[1][0], atol=1e-5)
-    assert weights == sizes or "rows" not in way
+    assert error_of(KNOWN[way], sizes) < 1e-5
+    assert judged(KNOWN[way], torch.arange(sum(sizes)).split(sizes))[0] == sizes or "rows" not in way
+
+
+@pytest.mark.xfail(strict=True, reason="the graph does not show these divisors")
+@pytest.mark.parametrize("way", UNSEEN)
+def test_a_divisor_that_the_graph_does_not_show_counts(way):
+    assert error_of(UNSEEN[way], [2, 4, 3]) < 1e-5
+
+
+def test_a_loss_of_zero_in_place_of_an_empty_masks_mean_is_refused():
+    def way(x, y, _):
+        return cross_entropy(x, tokens(y)) if y.any() else 0 * x.sum()
+
+    with pytest.raises(ValueError, match="mean_by"):
+        judged(way, torch.arange(6).split([2, 4]))
 
 
 @pytest.mark.parametrize("way", UNCLEAR)
@@ -91,7 +122,7 @@ def gap(gang, trainer, way, began_in=None):
     own, whole = (
         (partial(stated, gang), partial(stated, None)) if way == "stated" else [(KNOWN | UNCLEAR)[way]] * 2
     )
-    base = importlib.import_module("lightning").LightningModule if trainer != "ddp" else torch.nn.Module
+    base = torch.nn.Module if trainer in BARE else importlib.import_module("lightning").LightningModule
 
     class Module(base):
         def __init__(self):
@@ -112,7 +143,14 @@ def gap(gang, trainer, way, began_in=None):
             return torch.optim.SGD(self.parameters(), 0)
 
     module, sums = Module(), []
-    if trainer == "ddp":
+    if trainer == "plain":
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(2):
+                module.zero_grad()
+                module(batch).backward()
+                dl.torch.average_gradients(gang, module)
+                sums.append(module.w.grad.clone())
+    elif trainer == "ddp":
         dl.torch.init_process_group(gang)
         wrapped = torch.nn.parallel.DistributedDataParallel(module, find_unused_parameters=True)
         wrapped.register_comm_hook(gang, dl.torch.weigh_by_rows)
@@ -129,7 +167,7 @@ def gap(gang, trainer, way, began_in=None):
 
 def run(trainer, way, **options):
     importlib.import_module("torch._dynamo")  # Members then start with it imported.
-    if trainer != "ddp":
+    if trainer not in BARE:
         pytest.importorskip("drumline.lightning")
     return dl.train(partial(gap, trainer=trainer, way=way, **options), dl.range(13), workers=3, shuffle=False)
 
@@ -138,6 +176,11 @@ def run(trainer, way, **options):
 @pytest.mark.parametrize("way", ["class weights", "a mask", "stated"])
 def test_a_gang_takes_one_processs_steps(connected, trainer, way):
     assert run(trainer, way).values[0] < 1e-4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts rows unless it is given `weight`")
+def test_average_gradients_counts_class_weights(connected):
+    assert run("plain", "class weights").values[0] < 1e-4
 
 
 def test_an_unclear_loss_is_refused_unless_an_earlier_release_began_its_run(connected):

@@ -16,6 +16,7 @@ from drumline.training.member.handle import Gang
 
 OF_TRAINER = "is the trainer's"  # In the metadata of a division that is no part of the user's loss.
 _MEAN = 1  # Of a loss's `reduction`.
+_LINEAR = "MeanBackward", "SumBackward", "MulBackward", "DivBackward", "NegBackward"
 _ADVICE = (
     "Wrap each mean in drumline.torch.mean_by(gang, mean, weight), where `weight` is what this rank has "
     "divided by, such as gang.batch_rows or mask.sum(). A Lightning module's gang is self.trainer.gang"
@@ -79,7 +80,8 @@ def read_each_loss() -> None:
 
 def read(losses: Sequence[Any]) -> None:
     with torch.no_grad():
-        found = [each for loss in losses if getattr(loss, "grad_fn", None) for each in _terms_in(loss)]
+        single = [loss for loss in losses if getattr(loss, "grad_fn", None) and loss.numel() == 1]
+        found = [each for loss in single for each in _terms_in(loss.grad_fn, loss.output_nr, Term())]
     _Pass.terms, _Pass.weight = None if None in found else [*filter(None, found)], None
 
 
@@ -120,7 +122,9 @@ def weights_of(ranks: Sequence[tuple[int, Terms]]) -> list[float]:
         if has_one_scale:
             return [each * sum(rows) / sum(firsts) for each in firsts]
     # Each term must then be a mean by rows, or the same for any rows, as a penalty is.
-    if not all(
+    lacks_terms = any(count and not own for count, own in zip(rows, divisors, strict=True))
+    is_by_rows = all(any(_has([each], round(each / count) * count) for each in own) for count, own in counted)
+    if (lacks_terms and not is_by_rows) or not all(
         all(_has(theirs, each * other / count) for other, theirs in counted)
         or all(_has(theirs, each) for _, theirs in counted)
         for count, own in counted
@@ -128,7 +132,8 @@ def weights_of(ranks: Sequence[tuple[int, Terms]]) -> list[float]:
     ):
         raise ValueError(
             "this loss has no one divisor, since its parts are means by different things, such as class "
-            f"weights, tokens and rows, or each rank multiplies it by a number of its own. {_ADVICE}"
+            "weights, tokens and rows, or a rank has no mean, or each multiplies it by a number of its own. "
+            + _ADVICE
         )
     return rows
 
@@ -142,17 +147,17 @@ def _has(divisors: Sequence[float], wanted: float) -> bool:
     return any(math.isclose(each, wanted, rel_tol=1e-5) for each in divisors)
 
 
-def _terms_in(loss: torch.Tensor) -> Iterator[Term | None]:
+def _terms_in(*first: Any) -> Iterator[Term | None]:
     """It follows the operations on single numbers, and passes over any that is no scaling."""
-    edges: list[Any] = [(loss.grad_fn, loss.output_nr, Term())] * (loss.numel() == 1)
+    edges: list[Any] = [first]
     seen = set()
     while edges:
         node, output, term = edge = edges.pop()
         if edge in seen or node is None or not term.factor:
             continue
         seen.add(edge)
-        name, inputs = node.name(), [each for each in node.next_functions if each[0] is not None]
-        sizes = [math.prod(each._input_metadata[at].shape) for each, at in inputs]
+        name, inputs = node.name(), _inputs_of(node)
+        sizes = [math.prod(_shape_of(*each)) for each in inputs]
         is_mean = name.startswith("Mean") or getattr(node, "_saved_reduction", None) == _MEAN
         if name == "_DDPSinkBackward":
             edges.append((*node.next_functions[output], term))
@@ -164,10 +169,41 @@ def _terms_in(loss: torch.Tensor) -> Iterator[Term | None]:
             term = term.divided(sizes[0]) if is_mean else term
             if inputs[0][0].name().startswith("Stack") and len(inputs[0][0].next_functions) == sizes[0]:
                 edges.append((*inputs[0], term))
-            else:
+            elif hasattr(node, "_saved_reduction"):
                 yield term
+            elif _shape_of(*inputs[0]):
+                yield _within(inputs[0][0], term)
+            else:  # The mean of one number is that number.
+                yield from [*_terms_in(*inputs[0], term)] or [term]
         elif all(size == 1 for size in sizes):
             edges += [(*each, _scaled(term, node) if len(inputs) == 1 else term) for each in inputs]
+
+
+def _within(node: Any, term: Term) -> Term:
+    """A sum is linear, so a mean over the first axis or a division just inside it divides it too."""
+    while len(inputs := _inputs_of(node)) == 1 and (name := node.name()).startswith(_LINEAR):
+        shape = _shape_of(*inputs[0])
+        if name.startswith("Mean"):
+            axes = getattr(node, "_saved_dim", None) or [0]
+            # PyTorch gives a negative axis as an unsigned number.
+            if not {0, 2**64 - len(shape)} & {each % 2**64 for each in axes}:
+                break
+            term = term.divided(math.prod(shape) / max(math.prod(_shape_of(node, 0)), 1))
+        elif name.startswith("Div"):
+            if node.next_functions[0][0] is None:
+                break
+            if torch.as_tensor(node._saved_other).dim() == 0:
+                term = _scaled(term, node)
+        node = inputs[0][0]
+    return term
+
+
+def _inputs_of(node: Any) -> list[tuple[Any, int]]:
+    return [each for each in node.next_functions if each[0] is not None]
+
+
+def _shape_of(node: Any, output: int) -> list[int]:
+    return list(node._input_metadata[output].shape)
 
 
 def _scaled(term: Term, node: Any) -> Term:
