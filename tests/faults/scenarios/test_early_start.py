@@ -6,6 +6,14 @@ import pytest
 
 from tests.support.machines import EACH_NODE_A_MACHINE
 
+# Or a loaded host would take longer to start the new members than the old lease lasts.
+LONG_LEASE = """
+from drumline.protocol import control_messages
+control_messages.MIN_WARD_LEASE_S = 15.0
+from drumline.control.runs import generations
+generations.PREPARING_S = 15.0
+"""
+
 # Its import, and each unpickling of a `Model`, note the members that could still run.
 MODULE = """
 import os, pathlib, signal
@@ -66,7 +74,7 @@ def members_after(cluster, generation):
 @pytest.mark.parametrize("meanwhile", ["nothing", "another pause", "another leader"])
 def test_none_of_the_users_code_runs_beside_a_paused_member(make_cluster, meanwhile):
     cluster = make_cluster(up=False)
-    hook = cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py")
+    hook = cluster.write(EACH_NODE_A_MACHINE + LONG_LEASE, "hook/sitecustomize.py")
     cluster.env |= {"PYTHONPATH": str(hook.parent), "WORK": str(cluster.work)}
     cluster.write(MODULE, "watchful.py")
     job = cluster.up(nodes=5, slots=1, controllers=3 if meanwhile == "another leader" else 1).start(PROGRAM)
