@@ -20,11 +20,11 @@ import units
 def interrupt_once_saved():
     while True:
         try:
-            dl.load_checkpoint("model", running=True)
-        except dl.ResumeError:
-            time.sleep(0.02)
-        else:
-            raise SystemError("interrupted")
+            if dl.load_checkpoint("model", running=True).step >= 22:
+                raise SystemError("interrupted")
+        except dl.ResumeError:  # There is none yet.
+            pass
+        time.sleep(0.02)
 
 def fit(gang):
     gang.track(total=(total := np.zeros(1)))

@@ -46,20 +46,24 @@ def settled_store_bytes(cluster, rows):
 
 def lose_rows(cluster, options, meanwhile=lambda paths: None):
     """Train for an epoch, lose a machine with rows, and return the program's last line."""
-    rows = 400_000 if "scattered" in options else 20_000  # Fewer would be scattered into one block.
+    is_one_block = "one block" in options  # Any one machine may lack it, so all are lost.
+    rows = 400_000 if "scattered" in options and not is_one_block else 20_000
     lines = "".join(f"{id},1000\n" for id in range(rows))
     paths = [cluster.write("id,x\n" + lines, f"in/day-{day}.csv") for day in range(6)]
     program = cluster.start(TRAINS_ON_FILES, *options).wait_for_output("holding")
     meanwhile(paths)
     stored = wait_for(lambda: settled_store_bytes(cluster, 6 * rows))
-    cluster.wipe(max(stored, key=stored.get))
+    if is_one_block:
+        cluster.kill(*stored), cluster.up()  # The checkpoint stays.
+    else:
+        cluster.wipe(max(stored, key=stored.get))
     assert program.wait(check=False).returncode != 0
     return program.stderr.splitlines()[-1]
 
 
-@pytest.mark.parametrize("shape", ["mapped", "shuffled", "scattered"])
+@pytest.mark.parametrize("shape", ["mapped", "shuffled", "scattered", "scattered, one block"])
 def test_a_random_function_followed_by_a_loss(cluster, shape):
-    error = lose_rows(cluster, [shape, "random"])
+    error = lose_rows(cluster, [*shape.split(", "), "random"])
     assert "DataLostError" in error and "map_batches(add_noise)" in error
 
 
@@ -78,9 +82,9 @@ def edit_and_keep_the_time(path):
 
 
 @pytest.mark.parametrize("change", [append, edit_in_place, edit_and_keep_the_time, os.unlink])
-@pytest.mark.parametrize("shape", ["shuffled", "scattered"])
+@pytest.mark.parametrize("shape", ["shuffled", "scattered", "scattered, one block"])
 def test_a_changed_input_file_followed_by_a_loss(cluster, shape, change):
-    error = lose_rows(cluster, [shape], lambda paths: list(map(change, paths)))
+    error = lose_rows(cluster, shape.split(", "), lambda paths: list(map(change, paths)))
     assert "DataLostError" in error
     assert "input file" in error and "/in/day-" in error
 

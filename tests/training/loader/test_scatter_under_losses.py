@@ -8,11 +8,7 @@ from tests.support.waiting import wait_for
 from tests.training.restarting import PRELUDE
 
 PROGRAM = """
-from drumline.data.planner import sizes
-
 ROWS = 600_000  # Of 80 bytes, so the small stores spill.
-if sys.argv[2] == "two passes":
-    sizes.bucket_count = lambda *_: 1
 
 def hold(point):
     while (top / f"shut {point}").exists():
@@ -47,6 +43,13 @@ def check(trained):
     assert (sum(seen) == 1).all()
     answer(*orders)
 """
+# The program's own process plans nothing, so each of the job's processes gets this.
+ONE_BUCKET = """
+import pathlib, sys
+if "drumline.start" in sys.orig_argv and "two passes" in sys.orig_argv:
+    from drumline.data.planner import sizes
+    sizes.bucket_count = lambda *_: pathlib.Path(sys.orig_argv[-2], "one bucket").touch() or 1
+"""
 POINTS = "scatter", "step 25", "step 85"
 
 
@@ -54,7 +57,8 @@ def submit(cluster, folder, passes, shut=()):
     folder.mkdir()
     for point in shut:
         (folder / f"shut {point}").touch()
-    return cluster.start_cli("submit", cluster.write(PRELUDE + PROGRAM), "--", folder, passes)
+    hook = f"--env=PYTHONPATH={cluster.write(ONE_BUCKET, 'hook/sitecustomize.py').parent}"
+    return cluster.start_cli("submit", hook, cluster.write(PRELUDE + PROGRAM), "--", folder, passes)
 
 
 @pytest.mark.parametrize(
@@ -75,4 +79,5 @@ def test_a_loss_in_the_scatter_and_in_each_epoch_changes_no_bit(make_cluster, tm
         cluster.up()
         (top / f"shut {point}").unlink()
     job.wait(300)
+    assert (top / "one bucket").exists() == (passes == "two passes")
     assert json.loads((top / "answer").read_text()) == json.loads((tmp_path / "calm/answer").read_text())
