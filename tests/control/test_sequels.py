@@ -33,10 +33,17 @@ def test_steps_use_up_no_attempts_and_are_no_restarts():
 
 @pytest.mark.parametrize(
     ("code", "exit_means", "state"),
-    [(0, None, "finished"), (213, None, "failed"), (213, "sequel", "failed"), (3, "stop", "finished")],
+    [(0, "stop", "finished"), (213, None, "failed"), (213, "sequel", "failed"), (3, "stop", "finished")],
 )
 def test_any_other_end_is_the_jobs(code, exit_means, state):
     (bench := Bench()).submit().result()
     end_attempt(bench, 0, "sequel")
     job = end_attempt(bench, code, exit_means)
     assert (job.state, job.exit_code) == (state, code)
+
+
+def test_a_job_with_steps_finishes_only_when_a_process_says_so():
+    (bench := Bench()).submit().result()
+    end_attempt(bench, 0, "sequel")
+    job = end_attempt(bench, 0)
+    assert (job.state, job.exit_code) == ("failed", 1)

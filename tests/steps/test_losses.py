@@ -161,6 +161,15 @@ def test_no_call_is_made_if_its_steps_exit_handlers_are_cut_off(night):
     assert (night.submit("--redo", "a"), night.ids()) == (0, [0, 1])
 
 
+def test_a_process_that_exits_with_0_before_its_calls_are_made_fails_the_job(night):
+    night.write("""
+        dl.step(lambda: dl.later(plus(1).write_parquet, "table", overwrite=True), name="a")
+        dl.step(tally)
+    """)
+    assert (night.submit(stop_at="calls of a", meanwhile="os._exit(0)"), night.ids()) == (1, [0])
+    assert (night.submit(), night.ids(), night.text()) == (0, [0, 1], "x")
+
+
 def test_a_program_trains_although_its_working_directory_is_gone(night):
     night.write("""
         dl.connect()

@@ -14,6 +14,7 @@ from drumline.rpc.frames import Request
 RUN_ID = re.compile(r"(?P<id>r\d+)(?:@(?P<folder>cluster-\w+))?")
 LISTED_BYTES = 16 << 20
 # After "sequel", an attempt's exit code 0 starts the next one. After "stop", any code finishes the job.
+# Once a job has had a sequel, nothing else finishes it.
 ExitMeaning = Literal["sequel", "stop"]
 
 

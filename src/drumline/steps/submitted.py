@@ -77,8 +77,7 @@ class _Process:
             case moves.Refuse(why):
                 _give_up(why)
             case moves.End(code):
-                if code:
-                    self._log.add("stopped", exit_means="stop")
+                self._log.add("stopped", exit_means="stop")
                 sys.exit(code)
 
     def _tell_kept_steps(self) -> None:
@@ -117,6 +116,8 @@ class _Process:
             self._hand_over(kept)
         elif self._progress.steps:
             _give_up("the program has declared no step, though some had begun. They are left as they were")
+        elif self._log.clean_ends:  # It had steps before this `--redo`.
+            self._log.add("stopped", exit_means="stop")
 
     def _hand_over(self, kept: tuple[str, ...]) -> None:
         from drumline.steps.comparing import check_kept, digests_of  # It brings NumPy and Polars.

@@ -268,6 +268,9 @@ class Jobs:
             self._outbox.when_durable(self.place_drivers)
         elif request.exit_code is None:
             self.start_again(job, "its program was killed or stopped")
+        elif request.exit_code == 0 and job.record.clean_ends and not job.record.exit_means:
+            job.record.exit_code = 1  # The last process of a job with steps says that it is the last.
+            self.end(job, "failed", "a process exited with code 0 before the job's steps had finished")
         else:
             job.record.exit_code = request.exit_code
             has_failed = request.exit_code and job.record.exit_means != "stop"
