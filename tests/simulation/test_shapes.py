@@ -27,6 +27,16 @@ def test_it_comes_near_the_best_fixed_shape_within_five_minutes(name):
     assert gang.run_until(300).settle().present_s() < 1.15 * gang.best_fixed_s()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_on_one_host_it_is_near_the_best_a_minute_after_each_fivefold_change(seed):
+    gang = night("one host", seed, drift=0)
+    for slow in [0, 1], [2, 3, 4], [0, 1, 3, 5], [4, 5]:
+        gang.slowness = np.array([5.0 if node in slow else 1 for node in range(6)])
+        start_s = gang.run_until(gang.now_s + 60).now_s
+        usual_s = np.median(gang.run_until(start_s + 15).steps_s[start_s:])  # A later try may fall in them.
+        assert usual_s < 1.15 * gang.best_fixed_s(), slow
+
+
 def test_on_one_host_it_is_nearly_always_near_the_best_a_minute_after_a_fivefold_change():
     ratios = []
     for gang in (night("one host", seed, drift=0) for seed in range(8)):
