@@ -71,7 +71,6 @@ def members_after(cluster, generation):
     return cluster.wait_for_status(members)
 
 
-@pytest.mark.xfail(strict=False, reason="5 s without an answer count as the end of a node's members")
 @pytest.mark.parametrize("meanwhile", ["nothing", "another pause", "another leader"])
 def test_none_of_the_users_code_runs_beside_a_paused_member(make_cluster, meanwhile):
     cluster = make_cluster(up=False)

@@ -166,7 +166,7 @@ class Generations:
         self._outbox.confirm_term()
 
     def _try_to_start(self, gang: GangRun) -> bool:
-        if self._outbox.now < gang.starts_after or self._queue.may_have_members(gang.left):
+        if self._outbox.now < gang.starts_after or self._queue.is_any_silent(gang.left):
             return False
         gang.left = frozenset()
         return True

@@ -321,6 +321,14 @@ class GangQueue:
         machines = filter(None, map(self._table.machines.get, nodes))
         return any(each.asked_at is not None and not self._is_unresponsive(each) for each in machines)
 
+    def is_any_silent(self, nodes: Iterable[str]) -> bool:
+        """Not heard since its answer was due. The leader may bear that for longer than a hold may last."""
+        machines, live = filter(None, map(self._table.machines.get, nodes)), self._membership.live
+        return any(
+            each.asked_at is not None and live[each.info.id].heard_at <= each.asked_at + ANSWER_WAIT_S
+            for each in machines
+        )
+
     def _is_unresponsive(self, machine: Machine) -> bool:
         return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
 
