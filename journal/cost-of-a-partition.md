@@ -27,7 +27,7 @@ Choosing Polars' way of decoding gained nothing: `prefiltered`, its default, too
 ## What is left
 
 For 3.3 GB, or 7 million rows, `benchmarks/preprocessing/nightly_formats.py` gave 0.92 of Polars' CPU from CSV and **1.73 from Parquet**, at a load of 55. The target was 1.4.
-The worst turns were 1.06 and 1.82. A profile at a far higher load, at which Polars took 13.6 s, puts the executors' 22.6 s here:
+The worst turns were 1.06 and 1.82. A quiet host gave 0.99 and 1.57, with worst turns of 1.24 and 1.66. A profile at a far higher load, at which Polars took 13.6 s, puts the executors' 22.6 s here:
 
 | | Seconds |
 |---|---|

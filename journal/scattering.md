@@ -36,6 +36,8 @@ That is 9% more in all, and 13% in the worst pair. It did not hold at 8 GB. Thes
 
 So it cost 25 to 37% more CPU time, where the aim was 20%. The planner estimates a `select` by its number of columns, and the job's last one joins 16 into an array. The estimate was a quarter of the rows' size, so the buckets were too large, and a second pass followed. The scatter now counts an array by its items. Other shuffles do not, since that would change their blocks. With 17 million rows on four nodes of two slots, and a load of 140, the pairs then took 79.3 / 85.8, 70.5 / 76.7 and 65.2 / 78.3 s: 8, 9 and 20% more.
 
+Without the second pass (f968d886), a quiet host of 32 cores gave 16, 22 and 12% more CPU time for `host`, and 16, 10 and 18% for `tight`.
+
 ## What failed
 
 - **A first pass of 32 buckets after a function.** Its rows may be any size, so the buckets were too large and a second pass followed: 655 MB of rows spilled 1,329 MB.

@@ -104,6 +104,18 @@ The same design took 16.2 and 20.9 ms six minutes apart, so no single pair prove
 | Its try of 32 nodes had 1 to 4 ranks on each, by differences that did not last | Even layouts are offered too, and an uneven one must promise a tenth more |
 | Two robbed machines in the last seconds of a trial of 12 s decided it | Trials across hosts take 32 s or more, and compare medians |
 
+**With those four mended it still did neither.** On another 47 such machines, at 5cf67950, once each and in this order:
+
+| 64 workers with pieces | Mean step, ms | Median | p99 |
+|---|---|---|---|
+| 0.7.0, 4 slots | 14.6 | 13.0 | 40 |
+| The range, for 14,000 steps and four minutes | **16.7,** and 16.6 in its last half | 14.9 | 45 |
+| Bare sockets, on the best 32, 16 and 8 | 9.2, 9.6, 13.9 | 8.4, 9.1, 13.6 | 18, 18, 20 |
+| 0.7.0, 4 slots | 16.6 | 15.3 | 34 |
+
+That is 1.8 times bare sockets, and no gain over 0.7.0. It made 25 moves and one restart, and its steps were no shorter for them. No shape that it tried came under 14.7 ms, where bare sockets were as quick on 16 machines as on 32.
+So the width is not what is in the way here. Two things may be, and neither has been measured apart: a rank shares pieces only with its own helpers, where the probe shares them among all of a machine's cores; and the probe's turns of three seconds, on machines ranked just before, miss most spells.
+
 ## The final design's figures
 
 In the simulator, over the best even shape on the truly best machines, for four seeds:

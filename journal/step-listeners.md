@@ -81,6 +81,21 @@ Another likely part is that a member with helpers shares only with those, where 
 
 The whole `host` job was not timed against the MPI script after these changes.
 
+## The whole `host` job
+
+Seconds on a quiet host of 32 cores, in three alternating rounds, at 64ae806e. The plain runs ended with 0.7.0's bits.
+
+| | First | Second | Third |
+|---|---|---|---|
+| The MPI script | 52.6 | 40.1 | 38.7 |
+| 0.7.0 | 60.9 | 47.1 | 53.8 |
+| Plain | 59.0 | 54.4 | 54.4 |
+| `--pieces 256 --worker-slots 2` | 123.2 | 120.9 | 102.1 |
+
+So the plain form takes 1.12 to 1.40 times the script, where the target is 1.15, and the smaller share of one rank does not show in the whole job. Helpers double the time of a step of 512 rows.
+
+Waking helpers during the update, and checking after the offer, gained nothing: 7.15, 6.67, 7.52 and 6.96 ms a step against 6.94, 7.20, 7.03 and 7.29, for 9% more CPU time.
+
 ## A range of slots
 
 The bits never depended on who computes a piece, so a member may change its slots between any two steps, without telling the other ranks. Three things had to change:
