@@ -20,7 +20,7 @@ from drumline.training.member.map_reduce.mirror import Mirror
 FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take this share of the time.
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
-_LINE, _ROUSED_FOR = 128, 64
+_LINE = 128
 Work = Callable[[Any, bytes], bytes]  # Given the function and an order, it gives the answer.
 
 
@@ -74,11 +74,6 @@ class Helpers:
                 return False
         return True
 
-    def rouse(self) -> None:
-        """The next call is near. They wake while the member updates its model, and not after that."""
-        if self._waiting.spin_s:
-            _atomics.store(self._bell, _ROUSED_FOR, self._calls + 1, True)
-
     def end(self, obstacle: str = "") -> None:
         self._mirror, self.obstacle = None, obstacle
         while self._processes:
@@ -94,7 +89,6 @@ class Helpers:
         for seat in range(self._count):
             _atomics.store(self._bell, _LINE * (1 + seat), 0)
         _atomics.store(self._bell, 0, self._calls, True)
-        _atomics.store(self._bell, _ROUSED_FOR, self._calls, True)
 
     def _claim(self, seat: int) -> bool:
         """True once in a call: for that helper as it begins, or else for the member as it ends."""
@@ -142,10 +136,7 @@ class Helpers:
             _disable_descriptors(but={1, 2, answers, lifeline})
             while True:
                 self._waiting.bind_to_own_core(1 + seat)  # Or it often wakes on the member's.
-                _atomics.wait_until(
-                    self._bell, _ROUSED_FOR, self._calls + 1, min(self._waiting.spin_s, SPIN_S)
-                )
-                _atomics.wait_until(self._bell, 0, self._calls + 1, SPIN_S)
+                _atomics.wait_until(self._bell, 0, self._calls + 1, min(self._waiting.spin_s, SPIN_S))
                 self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
