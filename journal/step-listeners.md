@@ -94,7 +94,7 @@ Seconds on a quiet host of 32 cores, in three alternating rounds, at 64ae806e. T
 
 So the plain form takes 1.12 to 1.40 times the script, where the target is 1.15, and the smaller share of one rank does not show in the whole job. Helpers double the time of a step of 512 rows.
 
-Waking helpers during the update, and checking after the offer, gained nothing: 7.15, 6.67, 7.52 and 6.96 ms a step against 6.94, 7.20, 7.03 and 7.29, for 9% more CPU time.
+Waking helpers during the update, and checking after the offer (e214aebb), gained nothing: 7.15, 6.67, 7.52 and 6.96 ms a step against 6.94, 7.20, 7.03 and 7.29, for 9% more CPU time.
 
 ## A range of slots
 
