@@ -52,11 +52,11 @@ def test_it_goes_back_only_when_asked_and_the_lost_holders_may_still_return(fina
 
 def test_the_history_goes_back_with_it():
     cluster, _, run, _ = lose_step_20(final=True)
-    reported = MetricHistory(series={"loss": Series(1, [9, 10, 19], [3.0, 2.0, 1.0])})
+    reported = MetricHistory(series={"loss": Series(1, [9, 10, 11, 19], [3.0, 2.0, 1.5, 1.0])})
     cluster.machine._state.archive.note_metrics(run.id, reported, has_ended=True)
     cluster.answer(cluster.send(RestoreRun(run.id))), cluster.restart_controller()
-    assert cluster.machine._state.archive.metrics(run.id).series["loss"].steps == [9]
-    assert cluster.status().gangs[0].metrics == {"loss": 3.0}
+    assert cluster.machine._state.archive.metrics(run.id).series["loss"].steps == [9, 10]
+    assert cluster.status().gangs[0].metrics == {"loss": 2.0}
 
 
 def test_nothing_is_given_up_for_a_damaged_copy():

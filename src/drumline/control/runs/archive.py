@@ -111,10 +111,10 @@ class Archive:
             self.store_run(id, has_ended)
 
     def go_back(self, id: str, step: int) -> None:
-        """Drop what an ended run reported from this step on."""
+        """Drop what an ended run reported after this step. A resume does not report the step itself again."""
         run = self._run(id)
         run.progress = replace(run.progress, step=step, saved_step=step, metrics={})
-        self.note_metrics(id, MetricHistory(step), has_ended=True)
+        self.note_metrics(id, MetricHistory(step + 1), has_ended=True)
 
     def note_stages(self, job: str, stages: list[StageProgress]) -> None:
         now = self._outbox.now
