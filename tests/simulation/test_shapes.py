@@ -102,6 +102,19 @@ def test_it_stops_moving_ranks_whose_own_code_is_slow():
     assert len(gang.restarts) - restarts <= 2 and gang.policy.spent_s - spent_s < 0.02 * 1800
 
 
+@pytest.mark.xfail(strict=True, reason="it still races 27 times in the second half hour")
+def test_it_races_at_most_eight_times_for_ranks_whose_own_code_is_slow():
+    gang = night("calm", nodes=8, workers=4, first_nodes=4, most=1, own_code=3, **STILL).run_until(1800)
+    races = gang.races
+    assert gang.run_until(3600).races - races <= 8
+
+
+@pytest.mark.xfail(strict=True, reason="a try is under way then, at 1.28 times the best")
+def test_on_uneven_machines_it_is_near_the_best_at_five_minutes_exactly():
+    gang = night("uneven", drift=0)
+    assert gang.run_until(300).present_s() < 1.15 * gang.best_fixed_s()
+
+
 def test_a_slower_machine_gets_fewer_ranks_and_no_hub():
     gang = night("calm", nodes=4, workers=12, first_nodes=4, work_s=0.1, serial=0, **STILL)
     gang.slowness[0] = 3
