@@ -112,6 +112,7 @@ def test_it_races_at_most_eight_times_for_ranks_whose_own_code_is_slow():
 @pytest.mark.xfail(strict=True, reason="a try is under way then, at 1.28 times the best")
 def test_on_uneven_machines_it_is_near_the_best_at_five_minutes_exactly():
     gang = night("uneven", drift=0)
+    assert gang.present_s() > 1.1 * gang.best_fixed_s()
     assert gang.run_until(300).present_s() < 1.15 * gang.best_fixed_s()
 
 
