@@ -76,3 +76,14 @@ The medians are 7.2 and 6.1 s. The two slow ones after are a run's first loss, w
 
 In [that run](where-the-time-goes.md), the first checkpoint after the restart came after 33 s. It was of step 1,631, the last that the lost generation had recorded, because lost steps are compared before anything newer is saved. Until then there was no new work to lose.
 The checkpoint before the loss was 9 s old because a run spends at most a quarter of its time saving, and its early saves were slow. Why they were slow is not known. The first holds the dataset's whole record, and the program's profile has no sample in the saver, so it was probably waiting for the holders.
+
+## The storm on a quiet host
+
+`benchmarks.faults.storm --seconds 70 --stable --case churn-10`, in alternating runs, before this and [the work on quiet nodes](quiet-nodes.md) (a1e12816) and after (3099a3c2). Each run ended with its clean run's bits.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Before: pace, and the gang's restarts | 70%, 4 | 93%, 0 | 94%, 0 |
+| After | 91%, 0 | 90%, 1 | 88%, 1 |
+
+The pace follows how many losses happen to hit the gang, so runs this short show no gain. The changes were not timed one by one. The clean runs took 83 to 85 s on both.

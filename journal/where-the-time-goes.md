@@ -17,7 +17,7 @@ python -m benchmarks.machines.account FOLDER
 |---|---|---|---|---|
 | To the first step | 316 s | 137 s | 2.3 | The workers' own 165,000 core-seconds spread evenly, and 2.3 TB sent once at the tunnels' 7 core-seconds a GB. That takes our parsing as given: Polars needs 167 s for all rows on these cores. The links alone need 59 s |
 | A step | 22.8 ms | 4.2 ms | 5.4 | 2.25 ms of arithmetic, the median round trip of 1.3 ms, and 42 KB each way at 130 MB/s |
-| The same, over bare sockets | | 17.0 and 18.4 ms | 1.3 | On the best 16 of the 32 large machines, a minute later. On all 32 they took 26 to 37 ms |
+| The same, over bare sockets | | 17.0 and 18.4 ms | 1.3 | With pieces, on the best 16 of the 32 large machines, a minute later. On all 32 they took 26 and 29 ms with pieces, and 34 and 37 as a plain loop |
 | A lost machine, until past its last step | 35 s | About 6 s | 6 | 2 s to declare it dead, 1 s to start, and one task's time for each of two stages |
 | **The night, extrapolated** | **20 h** | **3.7 h** | **5.4** | 3.1 million such steps |
 
@@ -38,7 +38,7 @@ Times are seconds from the program's start. A machine has finished when its last
 | The first rows, and the gang's start | 307 | | | 316 | | 1.9 s, 5.1 s | | | | | | |
 | **A step, in ms** | 0 | 2.8 | 3.7 | 10.0 | **6.3** | **18.7, 82** | 13% | 43% | | 44% | The last rank | **Stolen time.** Five machines of 35 were last in 45% of the steps |
 
-The step's row is over 6,022 steps of all 256 ranks. Its *sending* is the 9.8 ms that even the last rank waits for the sum. The 1,060 cores outside the gang were idle.
+The step's row is over 6,022 steps of all 256 ranks. Its shares are of the whole step. Its *sending* is not measured as such: it is the 9.8 ms that even the last rank waits for the sum. The last rows are made as the gang needs them, so that phase has no end in this run. The 1,060 cores outside the gang were idle.
 
 ## What it says
 

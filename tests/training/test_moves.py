@@ -125,6 +125,10 @@ def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""
     with fault(cluster, node):
         [event, *_] = wait_for(events, f"{awaited} {reason}")
         cluster.wait_for_status(lambda status: f"node {node} is" in (status["gangs"][0]["move"] or ""))
+        if awaited == "gang moved":  # Once the node is sound again, the gang may rightly use it.
+            cluster.wait_for_status(
+                lambda status: node not in [each["node"] for each in status["gangs"][0]["members"]]
+            )
     assert f"node {node} is" in cluster.cli("status").stdout
     released.touch()
     values, generations = json.loads(job.wait().stdout.splitlines()[-1])
@@ -139,7 +143,6 @@ def test_a_gang_leaves_a_slow_node_with_the_same_bits_and_no_restart(make_cluste
     cluster = make_cluster(nodes=3, slots=1)
     generations, node, text = run_throttled(cluster, kind, "gang moved")
     assert generations == 1 and f"because node {node} is" in text
-    assert node not in [member["node"] for member in cluster.status()["gangs"][0]["members"]]
 
 
 def test_a_gang_leaves_a_far_node(tmp_path):
@@ -202,7 +205,7 @@ generation.spans_machines, performer.spans_machines, performer.movable_size = [l
 def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
     cluster = make_cluster(nodes=2, slots=2)
     program = (
-        PROGRAM.replace("16_000", "160_000")
+        PROGRAM.replace("16_000", "16_000" if in_halves else "160_000")  # Only a long run affords a restart.
         .replace("workers=2", "workers=4")
         .replace("restarts=0", "restarts=1")
     )
