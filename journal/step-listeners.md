@@ -79,8 +79,6 @@ it leaves 165 µs, and the copies, digests and seeds alone take 300. Each keeps 
 With helpers, a member also spends 400 to 580 µs on bringing them up to date, and 230 on the probe. Neither is shared, so at 8 slots they are a third of a turn of 8,192 rows. On 48 real machines, 64 workers of 2 slots on 16 of them took 17.7 to 20.7 ms a step, against 12.9 for pieces over bare sockets, which have no rows to fetch. Our CPU explains about 1.3 ms of that.
 Another likely part is that a member with helpers shares only with those, where the bare script shares among all of a machine's processes. To do the same, someone must compute again a piece whose helper died or was wrong, after other members may have used it.
 
-The whole `host` job was not timed against the MPI script after these changes.
-
 ## The whole `host` job
 
 Seconds on a quiet host of 32 cores, in three alternating rounds, at 64ae806e. The plain runs ended with 0.7.0's bits.

@@ -126,9 +126,11 @@ def run_throttled(cluster, kind, awaited, program=PROGRAM, fault=slow, reason=""
         [event, *_] = wait_for(events, f"{awaited} {reason}")
         cluster.wait_for_status(lambda status: f"node {node} is" in (status["gangs"][0]["move"] or ""))
         if awaited == "gang moved":  # Once the node is sound again, the gang may rightly use it.
-            cluster.wait_for_status(
-                lambda status: node not in [each["node"] for each in status["gangs"][0]["members"]]
+            [gang] = cluster.wait_for_status(
+                lambda status: [each for each in status["gangs"] if (each["move"] or "").startswith("moved")]
             )
+            nodes = [member["node"] for member in gang["members"]]
+            assert len(nodes) == 2 and node not in nodes
     assert f"node {node} is" in cluster.cli("status").stdout
     released.touch()
     values, generations = json.loads(job.wait().stdout.splitlines()[-1])
@@ -205,11 +207,15 @@ generation.spans_machines, performer.spans_machines, performer.movable_size = [l
 def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
     cluster = make_cluster(nodes=2, slots=2)
     program = (
-        PROGRAM.replace("16_000", "16_000" if in_halves else "160_000")  # Only a long run affords a restart.
+        PROGRAM.replace("16_000", "160_000")
         .replace("workers=2", "workers=4")
         .replace("restarts=0", "restarts=1")
     )
-    program = IN_HALVES * in_halves + program
+    if in_halves:  # Steps through relays are slow. The plan stays as long, so that a restart would pay.
+        last = "            seconds.append(time.perf_counter() - began)\n"
+        stop = "            if gang.step == 4000: return weights.tolist(), total, len(seconds)\n"
+        assert last in program
+        program = IN_HALVES + program.replace(last, last + stop)
     job = cluster.start(program, "untimed", released := cluster.work / "released")
     cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
     for node in "n2", "n3":
