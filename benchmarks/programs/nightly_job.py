@@ -78,6 +78,7 @@ def fit(
     piece_rows: int = 0,
     then: int = 0,
     is_traced: bool = False,
+    until: float = 0,
 ) -> dict:
     night_batch = NIGHT_ROWS // gang.size if then else 0
     model, audit = Model(), Audit(max(batch_size, night_batch))
@@ -110,6 +111,8 @@ def fit(
             main_thread().step_times.extend((given, computed, reduced, clock()))
         audit.end_epoch()
         epoch_starts.append(clock())
+        if until and gang.all_reduce(np.array([float(clock() > until)]))[0]:
+            break
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
     figures = step_figures(main_thread().step_times, epoch_starts)
     figures |= {"first_step_at": first_step_at or time.time()}
@@ -190,7 +193,7 @@ def rows_for(args: argparse.Namespace) -> dl.Dataset:
 
 def train_on(rows: dl.Dataset, args: argparse.Namespace, train: Callable = dl.train) -> dl.Result:
     function = partial(fit, epochs=args.epochs, batch_size=args.batch, piece_rows=args.pieces, then=args.then)
-    function = partial(function, is_traced=bool(args.trace))
+    function = partial(function, is_traced=bool(args.trace), until=args.for_s and STARTED + args.for_s)
     options = {"replicas": args.replicas, "shuffle": args.shuffle}
     return train(function, rows, workers=args.workers, slots_per_worker=args.slots, **options)
 
@@ -199,9 +202,10 @@ def slots_of(text: str) -> int | tuple[int, ...]:
     return tuple(map(int, text.split("-"))) if "-" in text else int(text)
 
 
-def figures_of(result: dl.Result, epochs: int) -> dict:
+def figures_of(result: dl.Result, args: argparse.Namespace) -> dict:
+    epochs = len(result.values[0]["epochs"]) if args.for_s else args.epochs
     ranks, last = result.values, result.values[0]["epochs"][epochs - 1]
-    figures = {"started_at": STARTED, "ended_at": time.time()}
+    figures = {"started_at": STARTED, "ended_at": time.time(), "epochs": epochs}
     timed = [rank["times"] for rank in ranks]  # A rank that moved late has few.
     figures |= {key: np.mean([t[key] for t in timed if key in t]) for key in max(timed, key=len)}
     figures |= {"steps": result.steps, "generations": result.generations, "weights": ranks[0]["weights"]}
@@ -225,8 +229,8 @@ def declare_steps(args: argparse.Namespace, expected: dict) -> None:
 
     @dl.step(repeatable=True)
     def check(train):
-        figures = figures_of(train, args.epochs)
-        report(figures, problems(train.values, expected, args.epochs, figures["loss"]))
+        figures = figures_of(train, args)
+        report(figures, problems(train.values, expected, figures["epochs"], figures["loss"]))
 
 
 def main() -> None:
@@ -236,6 +240,7 @@ def main() -> None:
     )
     parser.add_argument("--workers", type=int, default=16)
     parser.add_argument("--epochs", type=int, default=20, help="0 only preprocesses")
+    parser.add_argument("--for-s", type=float, default=0, help="end with the epoch that passes this time")
     parser.add_argument("--batch", type=int, default=512)
     parser.add_argument("--materialize", action="store_true", help="finish preprocessing before training")
     parser.add_argument(
@@ -286,8 +291,8 @@ def main() -> None:
         rows = rows.materialize()
         figures |= {"rows_ready_at": time.time(), "prep_s": time.time() - connected}
     if trains:
-        figures |= figures_of(result := train_on(rows, args), args.epochs)
-        found = problems(result.values, expected, args.epochs, figures["loss"])
+        figures |= figures_of(result := train_on(rows, args), args)
+        found = problems(result.values, expected, figures["epochs"], figures["loss"])
         if args.trace:
             save_steps(result.values, args.trace / "steps.npz")
     else:
