@@ -9,4 +9,3 @@ Now a file may differ in no column that the query uses, wherever that comes from
 
 **Test.** `test_a_used_key_of_the_folders_must_not_be_in_a_file_too` in `tests/data/test_unused_columns.py`.
 
-**Still open.** If one unsampled path names a key twice, as in `day=46/day=47`, its rows have the inner value, but a filter leaves them out by the outer one. Only listing every partition could show that.

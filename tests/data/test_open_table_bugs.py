@@ -29,18 +29,8 @@ def test_a_table_of_0_4_0_that_has_lost_its_last_file_is_refused(tmp_path):
         dl.read_parquet(tmp_path).count()
 
 
-@is_open(AssertionError, "the outer folder rules the partition out before the inner one is listed")
-def test_a_key_that_one_unsampled_path_names_twice_goes_by_the_inner_folder(tmp_path):
-    for folder in [*(f"day={day}" for day in range(100)), "day=46/day=47"]:
-        pl.select(id=0).write_parquet(tmp_path / folder / "0.parquet", mkdir=True)
-    rows = dl.read_parquet(tmp_path)
-    assert rows.filter(day=47).collect().height == rows.collect().filter(day=47).height
-
-
 @pytest.mark.parametrize("ending", ["7c0c28aa", "3-7c0c28aa30433e00"], ids=["0.4.0", "0.5.0"])
-@pytest.mark.parametrize(
-    "way", ["named", pytest.param("folder", marks=is_open(dl.InputError, "the files it took out look lost"))]
-)
+@pytest.mark.parametrize("way", ["named", "folder"])
 def test_an_old_table_is_read_after_one_partition_is_written_again(tmp_path, way, ending):
     for day in range(3):
         pl.select(n=1).write_parquet(tmp_path / f"day={day}/part-{day:05}-0-{ending}.parquet", mkdir=True)

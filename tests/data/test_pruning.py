@@ -3,6 +3,7 @@
 import datetime as dt
 import io
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import polars as pl
@@ -111,12 +112,40 @@ def test_a_key_that_the_files_hold_is_not_taken_from_their_folders(tmp_path):
     assert total(dl.read_parquet(tmp_path).filter(day == 16)) == 3
 
 
-@pytest.mark.parametrize("table", ["written"], indirect=True)
-def test_a_late_row_that_no_sample_shows_is_refused_where_it_is_read(table):
-    put(table, "day=17", pl.DataFrame({"day": [17, 16], "x": 1}))
+@pytest.mark.parametrize("sampled", [10, None])
+@pytest.mark.parametrize("late", ["row", "folder"])
+def test_nothing_in_a_folder_gives_its_key_another_value_whatever_is_sampled(table, late, sampled):
+    if late == "row":
+        put(table, "day=17", pl.DataFrame({"day": [17, 16], "x": 1}))
+    else:
+        put(table, "day=17/day=16")
+    rows = dl.read_parquet(table, infer_schema_files=sampled)
+    for kept in rows, rows.filter(day >= 16), rows.filter(day == 17):
+        with pytest.raises(dl.InputError, match="day=17"):
+            kept.select(day, x).collect()
+    with suppress(dl.InputError):
+        assert total(rows.filter(day == 16)) == 16
+
+
+@pytest.mark.parametrize("format", ["csv", "ndjson"])
+def test_a_text_file_may_hold_its_key_only_with_the_folders_value(tmp_path, format):
+    def rows(held):
+        for at, columns in enumerate([{"x": 1}, {"x": 2, "day": held}]):
+            (tmp_path / f"day={at}").mkdir(exist_ok=True)
+            getattr(pl.DataFrame([columns]), f"write_{format}")(tmp_path / f"day={at}/0.{format}")
+        return getattr(dl, f"read_{format}")(tmp_path)
+
+    assert total(rows(1).filter(day == 1)) == 2
     with pytest.raises(dl.InputError, match="not the one that its folder names"):
-        total(dl.read_parquet(table))
-    assert total(dl.read_parquet(table, infer_schema_files=None).filter(day == 16)) == 17
+        total(rows(0).filter(day == 0))
+
+
+def test_a_choice_among_the_columns_loses_none_that_a_partition_adds(table):
+    put(table, "day=17", pl.DataFrame({"x": [1], "y": [1]}))
+    rows = dl.read_parquet(table)
+    assert rows.filter(day < 17).select(rows.columns).collect().height == 17
+    with pytest.raises(dl.InputError, match=r"day=17.*further columns 'y'"):
+        rows.select(rows.columns).collect()
 
 
 @pytest.mark.parametrize("path", ["", "/*/*/*.parquet", "/**/*.parquet", "/day=*/hour=1*"])

@@ -1,19 +1,17 @@
-"""A column that a query does not use stops nothing. One that it would have passed on is never lost."""
+"""A dataset's column that a query does not use stops nothing. One that the dataset lacks is never lost."""
 
 import json
+from itertools import product
 
 import polars as pl
 import pytest
 
 import drumline as dl
-from drumline.data.logical.lowered import Read
-from drumline.data.logical.optimizer import optimize
-from drumline.data.logical.plan import walk
 from drumline.data.sources.source import ScanOptions
 from tests.data.reading import read, write
 
 c = pl.col
-NAMED = ScanOptions(names_columns=True)
+NAMED = ScanOptions(skips_unused=True)
 
 
 def days(folder, format, *rows, **options):
@@ -22,48 +20,19 @@ def days(folder, format, *rows, **options):
     return getattr(dl, f"read_{format}")(folder, **options)
 
 
-@pytest.mark.parametrize(
-    ("query", "names_columns"),
-    [
-        (lambda rows: rows, False),
-        (lambda rows: rows.drop("b").filter(c("a") > 0), False),
-        (lambda rows: rows.sort("b").rename({"a": "c"}), False),
-        (lambda rows: rows.with_columns(c("a").cum_sum().over("b")), False),
-        (lambda rows: rows.select(pl.exclude("b")), False),
-        (lambda rows: rows.select(pl.all() * 2), False),
-        (lambda rows: rows.select(pl.all(), c=c("a").cum_sum()), False),
-        (lambda rows: rows.filter(pl.sum_horizontal(pl.all()) > 0).select("a"), False),
-        (lambda rows: rows.group_by_dynamic("a", every="2i").agg(pl.all().sum()), False),
-        (lambda rows: rows.select("a").select(pl.all().sum()), True),
-        (lambda rows: rows.unique().select("a"), False),
-        (lambda rows: rows.map_batches(lambda frame: frame).select("a"), False),
-        (lambda rows: dl.concat([rows, rows.drop("b")], how="diagonal"), False),
-        (lambda rows: rows.group_by(pl.all()).len(), False),
-        (lambda rows: rows.group_by(c("^b.*$") // 2).len(), False),
-        (lambda rows: rows.unique(c("^b.*$")).select("a"), False),
-        (lambda rows: rows.sort(c(pl.Int64)).limit(1).select("a"), False),
-        (lambda rows: rows.repartition(by=c("^b.*$")).select("a"), False),
-        (lambda rows: rows.join(rows, on=c("^b.*$")).select("a"), False),
-        (lambda rows: rows.join(rows, left_on="b", right_on=c("^b.*$"), how="semi").select("a"), False),
-        (lambda rows: rows.split([0.5, 0.5], by=pl.all(), name="held out")[0].select("a"), False),
-        (lambda rows: rows.random_split([0.5, 0.5], by=pl.all())[0].select("a"), False),
-        (lambda rows: rows.rolling("a", period="2i", group_by=c("^b.*$")).len(), False),
-        (lambda rows: rows.group_by_dynamic("a", every="2i", group_by=c("^b.*$")).len(), False),
-        (lambda rows: rows.select(c("a").sum().over(c("^b.*$"))), False),
-        (lambda rows: rows.unique("b").sort("b").select("a"), True),
-        (lambda rows: rows.select("a", "b"), True),
-        (lambda rows: rows.drop("b").select(c("a").sum()), True),
-        (lambda rows: rows.group_by("a").len().map_batches(lambda frame: frame), True),
-    ],
-)
-def test_only_a_query_that_names_its_columns_ignores_others(query, names_columns):
-    plan = optimize(query(dl.from_polars(pl.DataFrame({"a": [1], "b": [2]}))).plan)
-    assert {node.names_columns for node in walk(plan) if isinstance(node, Read)} == {names_columns}
-
-
-@pytest.mark.parametrize("sampled", [1, None])
 @pytest.mark.parametrize("format", ["parquet", "csv", "ndjson"])
-@pytest.mark.parametrize("later", [{"b": "x"}, {}, {"b": 1, "c": 1}, {"c": 1}])
+@pytest.mark.parametrize("columns", [["a"], ["a", "b"], None])
+def test_a_further_column_is_refused_whatever_the_query_selects(tmp_path, format, columns):
+    rows = days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2, "b": 1, "c": 1}, infer_schema_files=1)
+    assert rows.columns == ["a", "b"]
+    with pytest.raises(dl.InputError, match=rf"1\.{format}.*'c'"):
+        read(rows, columns=columns, options=NAMED)
+    stated = {"schema": rows.schema} if format == "ndjson" else {"extra_columns": "ignore"}
+    assert read(days(tmp_path, format, **stated), columns=["a"], options=NAMED)["a"].to_list() == [1, 2]
+
+
+@pytest.mark.parametrize("format", ["parquet", "csv", "ndjson"])
+@pytest.mark.parametrize("sampled, later", [*product([1, None], [{"b": "x"}, {}]), (None, {"c": 1})])
 def test_a_change_beside_the_used_column_stops_nothing(tmp_path, format, sampled, later):
     rows = days(tmp_path, format, {"a": 1, "b": 1}, {"a": 2} | later, infer_schema_files=sampled)
     assert read(rows, columns=["a"], options=NAMED)["a"].to_list() == [1, 2]
@@ -89,7 +58,6 @@ def test_a_used_key_of_the_folders_must_not_be_in_a_file_too(tmp_path, format):
         (folder := tmp_path / f"day={day}").mkdir()
         days(folder, format, row)
     rows = getattr(dl, f"read_{format}")(tmp_path, infer_schema_files=1)
-    assert read(rows, columns=["a"], options=NAMED)["a"].to_list() == [1, 2]
     for use in {"columns": ["day"]}, {"columns": ["a"], "predicate": c("day") == 1}:
         with pytest.raises(dl.InputError, match="'day'"):
             read(rows, options=NAMED, **use)
@@ -122,12 +90,11 @@ def test_a_renamed_key_is_refused_wherever_it_lies(tmp_path, renamed, before, sp
         read(dl.read_ndjson(tmp_path, infer_schema_files=1), split_bytes, ["a"], options=NAMED)
 
 
-@pytest.mark.parametrize("before", [0, 10_000])
-def test_a_new_key_is_harmless_unless_its_own_record_lacks_a_used_one(tmp_path, before):
-    write(tmp_path / "0.jsonl", usual := '{"a": 1, "b": 1}\n')
-    write(tmp_path / "1.jsonl", usual * before + '{"b": 1}\n{"a": null, "c": 1}\n{"c": null}\n')
+def test_a_new_key_without_a_value_is_harmless(tmp_path):
+    write(tmp_path / "0.jsonl", '{"a": 1, "b": 1}\n')
+    write(tmp_path / "1.jsonl", '{"b": 1}\n{"c": null}\n')
     rows = read(dl.read_ndjson(tmp_path, infer_schema_files=1), columns=["a"], options=NAMED)
-    assert rows["a"].to_list() == [1] * (before + 1) + [None] * 3
+    assert rows["a"].to_list() == [1, None, None]
 
 
 def test_a_further_field_is_left_out_only_on_request(tmp_path):

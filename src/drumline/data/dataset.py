@@ -32,7 +32,6 @@ from drumline.data.logical.fills import FillNumbers, columns_to_fill
 from drumline.data.logical.keys import (
     Keys,
     asof_keys,
-    keyed_by,
     resolve_keys,
     without_added_places,
     without_computed,
@@ -318,9 +317,7 @@ class Dataset:
             subsets.validated(left.plan, left.columns, "left", validate, nulls_equal),
             subsets.validated(right.plan, right.columns, "right", validate, nulls_equal),
         )
-        joined = keyed_by(
-            nodes.Join(sides, left.columns, right.columns, how, suffix, nulls_equal, coalesce), right
-        )
+        joined = nodes.Join(sides, left.columns, right.columns, how, suffix, nulls_equal, coalesce)
         return Dataset(without_computed(joined, *([left] if how in ("semi", "anti") else [left, right])))
 
     def join_asof(
@@ -525,9 +522,7 @@ class GroupBy:
         """One row for each group: its keys, then any Polars aggregates of its rows."""
         keys, aggregates = self._keys, parse_expressions(*aggs, **named_aggs)
         aggregates = tuple(without_added_places(each, len(keys.computed)) for each in aggregates)
-        plan = keyed_by(
-            nodes.Aggregate((without_shadowed(keys, aggregates),), keys.columns, aggregates), keys
-        )
+        plan: Plan = nodes.Aggregate((without_shadowed(keys, aggregates),), keys.columns, aggregates)
         return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}) if keys.computed else plan)
 
     def len(self, name: str | None = None) -> Dataset:

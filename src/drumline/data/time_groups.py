@@ -1,13 +1,13 @@
 """`group_by_dynamic` and `rolling`, written with a dataset's other methods."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any
 
 import polars as pl
 
-from drumline.data.logical.expressions import column_names, parse_expressions
+from drumline.data.logical.expressions import parse_expressions
 from drumline.data.logical.selectors import columns_of
 from drumline.data.logical.trees import Tree, to_tree
 from drumline.data.logical.window_functions import ticks_in
@@ -47,9 +47,7 @@ class TimeGroups:
         """One row for each window: its keys and time, then any Polars aggregates of its rows."""
         schema, taken = self.rows.schema, [*self.keys, self.time]
         given = parse_expressions(*aggs, **named_aggs)
-        plan = replace(self.rows.plan, had_selector=column_names(given) is None)
-        groups = replace(self, rows=type(self.rows)(plan))
-        return self._aggregate(groups, [one for each in given for one in columns_of(each, schema, taken)])
+        return self._aggregate(self, [one for each in given for one in columns_of(each, schema, taken)])
 
     def len(self, name: str | None = None) -> "Dataset":
         """The number of rows in each window."""

@@ -4,9 +4,9 @@ import copy
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
-from itertools import chain, groupby, islice
+from itertools import chain, groupby, islice, product
 from typing import Any, Self
 
 import msgspec
@@ -15,6 +15,8 @@ import polars.selectors as cs
 
 from drumline.data.files.hive import (
     check_dates,
+    contested_keys,
+    contradiction,
     folder_of,
     has_short_years,
     partition_of,
@@ -25,7 +27,7 @@ from drumline.data.files.hive import (
 from drumline.data.files.listing import Listing, Portion, Survey, cut
 from drumline.data.files.named_partitions import last_partitions
 from drumline.data.files.open_writers import OpenWriters
-from drumline.data.files.partition_choice import Window
+from drumline.data.files.partition_choice import Window, by_numbers
 from drumline.data.files.ranges import WHOLE_BYTES
 from drumline.data.files.samples import PinCheck, agreeing, spread_over
 from drumline.data.files.written_names import written_by
@@ -42,6 +44,7 @@ from drumline.s3.client import REQUESTS_AT_ONCE
 SAMPLING_THREADS = 5
 SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
 NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
+_SKIPS_UNUSED = ScanOptions(skips_unused=True)
 
 _Found = tuple[dict[str, Any], dict[str, Any]]
 
@@ -63,6 +66,7 @@ class FileSource:
     _conflicts: dict[str, str] = {}  # By column, the error for a query that uses it.
     _disputing: Collection[str] | None = None  # The samples that `_conflicts` are about. None is all files.
     window_keys: Sequence[str] = ()  # The columns that a folder's name gives for all rows below it.
+    _ruling_keys: Collection[str] = ()  # Those too, and any of which a sample casts doubt on that.
     _window: Window | None = None  # Of one scan.
     _check_pin: PinCheck | None = None
 
@@ -122,6 +126,8 @@ class FileSource:
         named_only = {key for key in self._folder_keys & noted if folded(key) not in held}
         keys = {*self.hive, *(key for key in named_only if self._stored[key] != pl.Time)}
         self.window_keys = sorted(keys - repeated_keys(folders))
+        below = {key for key in hive if self._stored.get(key) != pl.Time}
+        self._ruling_keys = sorted((keys | below) - self._own_keys(files, keys))
         guessed = {name: dtype for name, dtype in self.hive.items() if name not in chosen}
         search_roots = None if options.hive_partitioning else roots
         if others or set_aside:
@@ -158,6 +164,20 @@ class FileSource:
     def versions_in(self, pinned: bytes) -> bytes:
         """The inodes or ETags of those files, as this process last listed them."""
         return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
+
+    def _own_keys(self, files: list[File], unheld: set[str]) -> set[str]:
+        """Those that the table's first file holds, or that its path names twice. No other file has a say."""
+        own = set[str]()
+        for file in sorted((each for each in files if each.size), key=lambda f: by_numbers(f.path))[:1]:
+            own = repeated_keys([_folder(file)])
+            doubted = {key: self._stored[key] for key in self._folder_keys - unheld}
+            with suppress(InputError):  # It is reported if it is read.
+                if doubted and self.is_columnar:
+                    held = self.format.keys_of(self.storage, [file])[1]
+                else:
+                    held = {*map(folded, self.format.sample(self.storage, file, doubted) if doubted else ())}
+                own |= {key for key in doubted if folded(key) in held}
+        return own
 
     def _agreed_columns(
         self, find: Callable[[list[File]], _Found], files: list[File], most: int, set_aside: dict[File, str]
@@ -308,12 +328,13 @@ class FileSource:
         """What the files outside a query's window may have had a say in."""
         parts = self.schema, self.sampled_schema, self._stored, self.hive
         schemas = [pl.DataFrame(schema=dict(each)).write_ipc_stream(None).getvalue() for each in parts]
-        return msgspec.msgpack.encode([schemas, self.guessed, self.window_keys, sorted(self._folder_keys)])
+        keys = self.window_keys, sorted(self._folder_keys), self._ruling_keys
+        return msgspec.msgpack.encode([schemas, self.guessed, *keys])
 
     def with_types(self, saved: bytes) -> Self:
         """Each file that is read must still fit them."""
         other = copy.copy(self)
-        schemas, other.guessed, other.window_keys, keys = msgspec.msgpack.decode(saved)
+        schemas, other.guessed, other.window_keys, keys, other._ruling_keys = msgspec.msgpack.decode(saved)
         other.schema, other.sampled_schema, stored, hive = (pl.read_ipc_stream(e).schema for e in schemas)
         other._stored, other.hive = dict(stored), dict(hive)
         other._folder_keys, other._check_pin = set(keys), None
@@ -425,6 +446,11 @@ class FileSource:
         for name in needed if is_disputed and not self.is_columnar else ():  # Others show their own types.
             if name in self._conflicts:
                 raise InputError(self._conflicts[name])
+        if self._ruling_keys and options.skips_unused:  # A run of 0.7.0 goes on by that release's rules.
+            for folder in dict.fromkeys(_folder(each.file) for each in portions):
+                for key in contested_keys(folder).intersection(self._ruling_keys):
+                    raise InputError(f"{folder} gives {key!r} two values. Move that folder up.")
+            self._check_held_keys(portions, needed)
         tests = self._folder_tests(predicate, options)
         calls_function = predicate is not None and has_function(predicate)
         writers = OpenWriters()
@@ -455,13 +481,23 @@ class FileSource:
                 calls_function,
                 self._conflicts,
                 self._folder_keys.intersection(self.window_keys),
-                [key for key in self.hive if key in used],
             )
             wanted = list(run)
             if self._refuses_open:
                 for each in dict.fromkeys(portion.file.path for portion in wanted):
                     writers.check(each)
             yield from self.format.read(wanted, request)
+
+    def _check_held_keys(self, portions: list[Portion], needed: list[str]) -> None:
+        """A sample that holds a key may stop the pruning. It must not change which value the rows have."""
+        keys = self._folder_keys.intersection(self._ruling_keys, needed).difference(self.window_keys)
+        for portion, key in product(portions, keys):
+            if key in partition_of(folder := _folder(portion.file)):
+                [value] = partition_values(folder, {key: self._stored[key]})
+                own = ReadRequest(self.storage, self._stored, [key], (), None, [key], Tally(), self.guessed)
+                own = replace(own, options=_SKIPS_UNUSED, folder_keys=self._folder_keys, reads_folders=True)
+                if any(frame[key].ne_missing(value).any() for frame in self.format.read([portion], own)):
+                    raise contradiction(portion.file.path, key)
 
 
 def _folder(file: File) -> str:

@@ -59,6 +59,19 @@ def repeated_keys(folders: Collection[str]) -> set[str]:
     return {key for keys in named for key in keys if keys.count(key) > 1}
 
 
+def contested_keys(folder: str) -> set[str]:
+    """Those to which the path gives two values."""
+    parts = folder.split("/") if folder.count("=") > len(last := _texts_of(folder)) else ()
+    return {key for part in parts for key, text in _texts_of(part).items() if text != last[key]}
+
+
+def contradiction(path: str, key: str) -> InputError:
+    return InputError(
+        f"{path}: a row's {key!r} is not the one that its folder names. Put each row in its own partition. "
+        "To move them, read this file by itself, with hive_partitioning=False."
+    )
+
+
 def keys_below(folders: Collection[str], roots: Collection[str] | None) -> dict[str, None]:
     """The keys found below `roots`, or with None anywhere."""
     keys: dict[str, None] = {}

@@ -72,9 +72,14 @@ class _OldWrites:
                     found.add(Loss(table, is_named=False))
         for write in counted_as_a_whole(files):
             own = [each for each in self._folders_of[write] if is_partition(each.rpartition("/")[2])]
-            if own and not any(each.names_partitions for each in self._above(own[0])):
+            if own and not (self._is_mixed(own) or any(e.names_partitions for e in self._above(own[0]))):
                 found.add(Loss(table_of(own[0]), is_named=False))
         return found
+
+    def _is_mixed(self, own: list[str]) -> bool:
+        """Another write has a partition to itself. It may have replaced files, and has not said how many."""
+        others = {each for write, folders in self._folders_of.items() if write for each in folders} - {*own}
+        return table_of(own[0]) in (table_of(each) for each in others if each != table_of(each))
 
     def _above(self, folder: str) -> list[Receipt]:
         """The newest receipt of the folder, and of each one above it."""

@@ -9,7 +9,7 @@ from typing import Any, Protocol, Self
 
 import polars as pl
 
-from drumline.data.files.hive import folder_of, key_values, partition_of
+from drumline.data.files.hive import contested_keys, folder_of, key_values, partition_of
 from drumline.data.logical.expressions import has_function
 from drumline.data.logical.predicates import all_of, implied
 from drumline.places.leftovers import is_leftover
@@ -60,7 +60,8 @@ class Window:
                         own &= found[key][1]
                     fails |= own
             is_kept |= ~fails
-        return {folder for folder, passes in zip(folders, is_kept, strict=True) if passes}
+        contested = {each for each in folders if not contested_keys(each).isdisjoint(self.keys)}
+        return {folder for folder, passes in zip(folders, is_kept, strict=True) if passes} | contested
 
     def may_leave_out(self, path: str) -> bool:
         return not self.keys.keys().isdisjoint(partition_of(folder_of(path)))

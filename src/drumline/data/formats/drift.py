@@ -45,13 +45,15 @@ class ColumnRules:
     def complaint(
         self, found: Collection[str], expected: Collection[str], used: Collection[str] | None = None
     ) -> str | None:
-        """If a query names the columns that are `used`, a file may differ in the others."""
+        """A file may lack columns that are not `used`.
+
+        A further one always counts, since the program may have made its choice from the dataset's `columns`.
+        """
         found, expected = dict.fromkeys(found), dict.fromkeys(expected)  # A table may have 20,000 columns.
         missing = [name for name in expected if name not in found]
         extra = [name for name in found if name not in expected]
-        is_harmless = used is not None and {*used}.isdisjoint([*missing, *extra])
-        if self.is_by_name and is_harmless and len(missing) < len(expected):
-            return None
+        if self.is_by_name and used is not None and len(missing) < len(expected):
+            missing = missing if {*used}.intersection(missing) else []
         if missing and extra and (self.missing == "raise" or len(missing) == len(expected)):
             return (
                 f"it has the columns {_few(extra)} in place of {_few(missing)}. Read it apart, or pass "
@@ -75,7 +77,8 @@ class ColumnRules:
         for path, sample in samples.items():
             names = spelled_as(sample, columns)
             grows = not columns or (self.missing == "insert" and self.extra == "raise")
-            if not grows and (complaint := self.complaint(names, columns, ())):
+            fits = grows or (self.is_by_name and not columns.keys().isdisjoint(names))
+            if not fits and (complaint := self.complaint(names, columns)):
                 raise InputError(f"{path}: compared with {next(iter(samples))}, {complaint}")
             grows |= self.extra == "raise"
             for name, dtype in zip(names, sample.values(), strict=True):

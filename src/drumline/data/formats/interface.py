@@ -37,12 +37,11 @@ class ReadRequest:
     has_function: bool = False  # In the predicate.
     conflicts: Mapping[str, str] = field(default_factory=dict)  # How the sampled files differ in types.
     window_keys: Collection[str] = ()  # Of the `folder_keys`, those by which folders are left out unopened.
-    path_keys: Sequence[str] = ()  # The used columns that only folders should give.
 
     @property
     def used(self) -> Sequence[str] | None:
-        """The columns in which no file may differ, if the query would take no others."""
-        return [*self.needed, *self.path_keys] if self.options.names_columns else None
+        """The columns that each file must have, if it need not have all."""
+        return self.needed if self.options.skips_unused else None
 
     def keys_in_folder(self, file: File, held: Collection[str] = ()) -> dict[str, str | None]:
         """What the file's folder says of those columns, apart from the ones that the file holds."""

@@ -13,6 +13,7 @@ _OF_SOURCES = (
     "_check_pin",
     "_window",
     "window_keys",
+    "_ruling_keys",
     "window",
 )
 _ADDED = {
@@ -34,7 +35,7 @@ class _Version(enum.Enum):
 def as_in_0_7(kind: type, attributes: dict[str, Any]) -> dict[str, Any]:
     kept: dict[str, Any] = {}
     for name, value in attributes.items():
-        if name != "had_selector" and name not in _ADDED.get(kind.__name__, ()):
+        if name not in _ADDED.get(kind.__name__, ()):
             kept[name] = value
         if (kind.__name__, name) == ("KeySplit", "seed"):
             kept |= {"version": _Version.V0_5, "by_value": True}

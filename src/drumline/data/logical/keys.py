@@ -3,7 +3,7 @@
 import json
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
 import polars as pl
@@ -22,12 +22,12 @@ class Keys:
     plan: Plan  # The input, with a column for each computed key.
     columns: tuple[str, ...]
     computed: dict[str, str]  # The added columns, and the name that Polars gives each one's expression.
-    had_selector: bool  # Then a further column of the input might have been a key too.
 
 
 def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -> Keys:
-    given = parse_expressions(*keys)
-    expressions = [single for key in given for single in _expand(operator, key, plan.schema)]
+    expressions = [
+        single for key in parse_expressions(*keys) for single in _expand(operator, key, plan.schema)
+    ]
     if not expressions:
         raise PlanError(f"{operator}: needs at least one key.")
     check_row_wise(operator, expressions, plan.schema)
@@ -45,8 +45,7 @@ def resolve_keys(operator: str, plan: Plan, *keys: Any, prefix: str = "__key") -
             columns.append(f"{prefix}_{position}")
             computed[columns[-1]] = name
             additions.append(expression.alias(columns[-1]))
-    plan = WithColumns((plan,), tuple(additions)) if additions else plan
-    return Keys(plan, tuple(columns), computed, any(key.meta.has_multiple_outputs() for key in given))
+    return Keys(WithColumns((plan,), tuple(additions)) if additions else plan, tuple(columns), computed)
 
 
 def asof_keys(on: str | pl.Expr | None, by: str | Sequence[str] | None) -> tuple[str, ...]:
@@ -60,14 +59,8 @@ def asof_keys(on: str | pl.Expr | None, by: str | Sequence[str] | None) -> tuple
     return names
 
 
-def keyed_by(node: Plan, *keys: Keys) -> Plan:
-    """The node that takes these keys' columns, with the note that a selector chose them."""
-    return replace(node, had_selector=True) if any(each.had_selector for each in keys) else node
-
-
 def without_computed(plan: Plan, *keys: Keys) -> Plan:
-    """Finishes the node that takes these keys."""
-    plan, added = keyed_by(plan, *keys), tuple(column for key in keys for column in key.computed)
+    added = tuple(column for key in keys for column in key.computed)
     return Reshape((plan,), "drop", added, {}) if added else plan
 
 

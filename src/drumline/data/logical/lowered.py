@@ -20,7 +20,6 @@ class Read(Plan):
     source: Source
     columns: tuple[str, ...] | None = None
     predicate: pl.Expr | None = None
-    names_columns: bool = False  # The query would be the same if the source had further columns.
 
     @property
     def operator(self) -> str:

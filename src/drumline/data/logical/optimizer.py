@@ -42,7 +42,7 @@ planning = threading.Lock()  # Checks raise the process's recursion limit, which
 
 def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
     """A rewrite that alters blocks needs a new version of the query's record."""
-    plan = rebuild(with_wide_windows(_lower(plan, _used_whole(plan, wanted))), _with_checked_arithmetic)
+    plan = rebuild(with_wide_windows(_lower(plan)), _with_checked_arithmetic)
     plan = _prune(_push_filters(_scan_apart(with_fences(plan))), wanted)
     for node in walk(plan):
         mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
@@ -93,11 +93,11 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan, whole: set[Plan]) -> Plan:
+def _lower(plan: Plan) -> Plan:
     def lower(old: Plan, node: Plan) -> Plan:
         match node:
             case nodes.Scan():
-                return Read((), node.source, names_columns=old not in whole)
+                return Read((), node.source)
             case nodes.MapBatches(inputs=(rows,), follows_sort=True):
                 # Only one block keeps all keys whole, and the order too.
                 is_repeat = isinstance(rows, nodes.Repartition) and rows.is_repeat
@@ -273,24 +273,6 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
         same = not changes and inputs == node.inputs
         rebuilt[node] = _project(node if same else replace(node, inputs=inputs, **changes), wants[node])
     return rebuilt[plan]
-
-
-def _used_whole(plan: Plan, wanted: Wanted) -> set[Plan]:
-    """The nodes of the user's plan of which any further column would be used too."""
-    whole = {plan} if wanted is None else set[Plan]()
-    for node in reversed(list(walk(plan))):
-        if isinstance(node, nodes.ComputedColumns | nodes.Aggregate):
-            own = node.aggregates if isinstance(node, nodes.Aggregate) else node.expressions
-            needs = [column_names(own)]
-        else:
-            needs = needs_of(node, frozenset())
-        passes_on = node in whole and not isinstance(node, nodes.Select | nodes.Aggregate)
-        for child, need in zip(node.inputs, needs, strict=True):
-            if need is None or node.had_selector or passes_on:
-                # A concat of unlike datasets has selected all that each has.
-                is_widened = isinstance(node, nodes.Concat) and isinstance(child, nodes.Select)
-                whole.update([child, *child.inputs] if is_widened else [child])
-    return whole
 
 
 def _never_empty(node: Plan, wanted: Wanted) -> Wanted:

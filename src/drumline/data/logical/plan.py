@@ -46,8 +46,6 @@ class Plan(_Node):
     schema: pl.Schema | None = field(init=False)
     # In an optimised plan: the position, in the user's plan, of the node that this one came from.
     position: int | None = field(default=None, kw_only=True)
-    # A selector chose among its input's columns, though its expressions may now name them.
-    had_selector: bool = field(default=False, kw_only=True)
 
     def __post_init__(self) -> None:
         known = [node.schema for node in self.inputs if node.schema is not None]

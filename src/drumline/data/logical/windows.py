@@ -18,7 +18,6 @@ from drumline.data.logical.determinism import RefusedError, check_rewritable, ma
 from drumline.data.logical.expressions import (
     check_row_wise,
     check_row_wise_tree,
-    column_names,
     is_constant,
     plan_errors,
     refusals,
@@ -52,16 +51,14 @@ _AGGREGATE_FUNCTIONS = _IN_ANY_ORDER | {"Product", "MinBy", "MaxBy", "ArgMin", "
 
 def select(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
     lifter = _Lifter("select", plan)
-    lifted = tuple(lifter.lift_all(expressions, may_be_one_row=True))
-    return nodes.Select((lifter.input(),), lifted, had_selector=lifter.had_selector)
+    expressions = lifter.lift_all(expressions, may_be_one_row=True)
+    return nodes.Select((lifter.input(),), tuple(expressions))
 
 
 def with_columns(plan: Plan, expressions: Sequence[pl.Expr]) -> Plan:
     lifter = _Lifter("with_columns", plan)
-    lifted = tuple(lifter.lift_all(expressions))
-    return lifter.without_added(
-        nodes.WithColumns((lifter.input(),), lifted, had_selector=lifter.had_selector)
-    )
+    expressions = lifter.lift_all(expressions)
+    return lifter.without_added(nodes.WithColumns((lifter.input(),), tuple(expressions)))
 
 
 def filter(plan: Plan, predicate: pl.Expr) -> Plan:
@@ -69,7 +66,7 @@ def filter(plan: Plan, predicate: pl.Expr) -> Plan:
     parts = lifter.lift_all([predicate])
     if len(parts) != 1:
         raise PlanError(f"filter: {predicate} stands for {len(parts)} columns. Use pl.all_horizontal(...).")
-    return lifter.without_added(nodes.Filter((lifter.input(),), parts[0], had_selector=lifter.had_selector))
+    return lifter.without_added(nodes.Filter((lifter.input(),), parts[0]))
 
 
 @dataclass(frozen=True)
@@ -112,13 +109,12 @@ class _Lifter:
         self._layers: list[_Layer] = []
         self._totals = _Layer(Totals, _Over())
         self._is_deep = False  # Of the expression that is being lifted.
-        self.had_selector = False  # That it has spelled out.
 
     def lift_all(self, expressions: Sequence[pl.Expr], may_be_one_row: bool = False) -> Sequence[pl.Expr]:
         is_across = [self._looks_across(each) for each in expressions]
         if not any(is_across):
             return expressions
-        lifted, self.had_selector = [], column_names(expressions) is None
+        lifted = []
         with plan_errors(self._operator), deep_recursion():
             if self._plan.schema is not None:  # So that Polars' own complaints name no added column.
                 nodes.without_rows(self._plan.schema).select(expressions).collect_schema()

@@ -229,8 +229,7 @@ class _Operators(NodePlanner):
             if share := await asyncio.to_thread(decoded_share, middle, source.storage, names):
                 estimate = int(total * share)
         scanned = frozenset(node.columns or source.schema if source.is_columnar else ())
-        options = ScanOptions(decodes_remote=True, names_columns=node.names_columns)
-        options = PLAIN_SCAN if self.is_of_0_7 else options
+        options = PLAIN_SCAN if self.is_of_0_7 else ScanOptions(decodes_remote=True, skips_unused=True)
         reader = blocks.ReadSplit(source, node.columns, node.predicate, options=options)
         branch = Branch(reader, inputs, is_raw=True, scanned=scanned)
         estimate //= 1 if node.predicate is None else FILTER_GUESS

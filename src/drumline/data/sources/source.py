@@ -43,7 +43,7 @@ class ScanOptions(NamedTuple):
     key_ranges: Sequence[KeyRange] = ()  # For leaving out row groups and folders. No row is tested by them.
     parses_plain_lines: bool = False  # Without Polars, which gives the same rows another size.
     decodes_remote: bool = False  # Polars decodes Parquet from S3, in place of Arrow.
-    names_columns: bool = False  # The query uses no others, so they are neither parsed nor compared.
+    skips_unused: bool = False  # A file may lack the other columns, and their values are not parsed.
 
 
 PLAIN_SCAN = ScanOptions()

@@ -250,34 +250,18 @@ def refuse_new_keys(data: bytes, row_type: pl.Struct, is_whole: bool = True) -> 
             raise _on_new_key(offset, key)
 
 
-def refuse_keys_in_place_of(used: Collection[str], data: bytes, names: Collection[str]) -> None:
-    """If a record lacks a used column, a new key of its own may be that column's new name."""
-    if not used or _has_only(tuple(names), data):
+def refuse_keys_beside(names: Collection[str], data: bytes) -> None:
+    """Of the records themselves. No value is built."""
+    known: Any = Literal[tuple(names)]
+    with suppress(msgspec.DecodeError, UnicodeDecodeError):
+        msgspec.json.Decoder(dict[known, msgspec.Raw]).decode_lines(data)
         return
-    offset, wanted, known = 0, set(used), set(names)
+    offset = 0
     for line in lines_of(data):
-        if not wanted <= (record := _object_of(line)).keys():
-            for key in (key for key in record if key not in known and bytes(record[key]) != b"null"):
+        for key, value in _object_of(line).items():
+            if key not in names and bytes(value) != b"null":
                 raise _on_new_key(offset, key)
         offset += len(line)
-
-
-def refuse_keys(keys: Collection[str], data: bytes) -> None:
-    """These are columns already, with values from elsewhere."""
-    if any(msgspec.json.encode(key) in data or not key.isascii() for key in keys):
-        for offset, found in _first_of_each_shape(data):
-            for key in (each for each in found if each in keys):
-                raise _on_new_key(offset, key)
-
-
-def _has_only(keys: tuple[str, ...], data: bytes) -> bool:
-    """A quick proof, which builds no values."""
-    key: Any = Literal[keys]
-    try:
-        msgspec.json.Decoder(dict[key, msgspec.Raw]).decode_lines(data)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return False
-    return True
 
 
 def _on_new_key(offset: int, key: str) -> RecordError:

@@ -54,7 +54,7 @@ class NdjsonFormat:
     decoder: Decoder
     ignore_errors: bool
     sampled_rows: SampledRows
-    is_guessed: bool  # Then a key that the sample lacked is an error, if the query would have used it.
+    is_guessed: bool  # Then a key that the sample lacked is an error.
     chosen: Mapping[str, Any]  # The types that the user gave.
     nan_as_null: bool | None = None  # Among floats. No other type has a NaN, so there it is a null.
 
@@ -121,10 +121,6 @@ class NdjsonFormat:
             json_lines.refuse_names(data, keys)
             own = _respelled(request, keys) if keys else request
             frame = self._parse(data, own)
-            if self.is_guessed and own.used:
-                sparse = [key for key in own.needed if key not in origin.keys and frame[key].has_nulls()]
-                json_lines.refuse_keys_in_place_of(sparse, data, own.schema)
-                json_lines.refuse_keys(own.path_keys, data)
             rows = frame.rename({key: name for name, key in keys.items()}, strict=False).lazy()
             rows = request.with_keys(rows, origin.folder, origin.keys) if origin.keys else rows
             return request.finish(rows).collect(engine="in-memory")
@@ -149,7 +145,7 @@ class NdjsonFormat:
                 yield Chunk(portion.file, start, data, origin)
 
     def _parse(self, data: bytes, request: ReadRequest) -> pl.DataFrame:
-        is_whole = self.is_guessed and request.used is None
+        is_whole = self.is_guessed and (request.used is None or len(request.used) == len(request.schema))
         schema = {name: request.schema[name] for name in (request.schema if is_whole else request.needed)}
         tally = Tally()
         try:
@@ -168,6 +164,7 @@ class NdjsonFormat:
             if json_lines.may_be_respelled(frame, data):
                 json_lines.refuse_other_spellings(data, request.schema, schema)
             if self.is_guessed:
+                json_lines.refuse_keys_beside(request.schema, data)
                 json_lines.refuse_new_fields(data, frame)
         suspects = {
             each.name: each.dtype

@@ -19,7 +19,7 @@ import polars as pl
 import polars.selectors as cs
 import pyarrow as pa
 
-from drumline.data.files.hive import as_text, folder_of, partition_of, partition_values
+from drumline.data.files.hive import as_text, contradiction, folder_of, partition_of, partition_values
 from drumline.data.files.listing import Portion
 from drumline.data.files.ranges import RangeReader
 from drumline.data.files.watched import WatchedReads
@@ -224,10 +224,7 @@ class _Reader:
         for value, group in product(partition_values(folder, types), groups if types else ()):
             for frame in parquet_arrow.decode(footer, stream, group, [own[value.name]], 2**20, _BUFFER_BYTES):
                 if frame.to_series().cast(value.dtype, strict=False).ne_missing(value).any():
-                    raise InputError(
-                        f"{footer.file.path}: a row's {value.name!r} is not the one that its folder names. "
-                        "Write that partition again, or to go by the rows, pass infer_schema_files=None."
-                    )
+                    raise contradiction(footer.file.path, value.name)
 
     def read_small(self, files: Iterable[File]) -> Iterator[pl.DataFrame]:
         """Those of one schema together, since each call into Polars costs as much as twenty tiny files."""
