@@ -33,7 +33,7 @@ has the same files in the window, and cuts all of it as before.
 
 The fourth choice costs speed for tables from Polars' `partition_by`, which holds the key in each file. They are still listed whole, and each footer is read.
 If no sampled file holds a key, the folders decide. A file that holds it after all, with another value, is refused when it is read. It cannot be seen
-while its folder is pruned, and the answer is then Polars'.
+while its folder is pruned. The rule has since been made [independent of the sample](bugs/a-sample-decided-results.md).
 
 ## What was wrong at first
 

@@ -13,7 +13,7 @@ would have used a further one.
 |---|---|
 | The scan reads fewer columns than the schema has | Wrong both ways. `drop("name")` would lose a new column, and a sum of a log's only known key would still stop |
 | The optimiser asked for a set of names | `drop` and `rename` are lowered to selections, and a diagonal `concat` makes one |
-| **Every path from the scan passes a selection or an aggregation of the user's** | Chosen. It is `Read.names_columns`. It goes by the user's plan: in the optimised one, `pl.all() * 2` has been spelled out, and passed for a query that names its columns |
+| **Every path from the scan passes a selection or an aggregation of the user's** | Chosen, and [later given up](bugs/a-sample-decided-results.md): a further column now stops any query. It went by the user's plan: in the optimised one, `pl.all() * 2` has been spelled out, and passed for a query that names its columns |
 
 A column that some sampled files lack is now in the schema, and the error comes from the file that lacks it, if it is used. A column of two types gets the newest
 file's. Giving it the type that is no text, and letting the other files fail, needed no list of conflicts, but Polars parses a JSON `true` as a number.

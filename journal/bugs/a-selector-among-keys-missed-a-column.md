@@ -8,4 +8,4 @@ The same held for the keys of sorts, joins, splits and `repartition`.
 Keys are spelled out as names when the plan is built, so the query passed for one that [names its columns](../reading-what-is-used.md). Only selectors in expressions had left a mark.
 Now `resolve_keys` notes any selector, and the node that takes those keys gets `had_selector`. No fingerprint changes.
 
-**Test.** `test_only_a_query_that_names_its_columns_ignores_others` in `tests/data/test_unused_columns.py`.
+That analysis has since been [replaced by a rule](a-sample-decided-results.md).

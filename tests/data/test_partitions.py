@@ -404,3 +404,16 @@ def test_a_table_of_0_5_0_without_partitions_is_counted(tmp_path):
     pl.select(n=1).write_parquet(tmp_path / "part-00000-0-2-0123456789abcdef.parquet")
     with pytest.raises(dl.InputError, match="1 of the 2 files"):
         dl.read_parquet(tmp_path)
+
+
+@pytest.mark.parametrize("ending", ["7c0c28aa", "3-7c0c28aa30433e00"], ids=["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("way", ["named", "folder"])
+def test_an_old_table_is_read_after_one_partition_is_written_again(tmp_path, way, ending):
+    for day in range(3):
+        pl.select(n=1).write_parquet(tmp_path / f"day={day}/part-{day:05}-0-{ending}.parquet", mkdir=True)
+    if way == "folder":
+        dl.from_polars(pl.select(n=5)).write_parquet(tmp_path / "day=1", overwrite=True)
+    else:
+        rows = dl.from_polars(pl.select(n=5, day=1))
+        rows.write_parquet(tmp_path, partition_by="day", overwrite=True, partitions={"day": [1]})
+    assert sorted(dl.read_parquet(tmp_path).collect()["n"]) == [1, 1, 5]
