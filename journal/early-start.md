@@ -32,7 +32,7 @@ With both mended, the old code took 6.0 to 8.4 s. We had taken the slow start fo
 | **Grant the generation at once, and hold its members before the first thing that is the user's** | Built |
 
 The controller grants an *early* generation for at most 5 s before the old lease ends, and not while the network may be split. Its members fork, connect and fetch their state. They unpickle nothing and touch no file until the driver has the answer to `AwaitStart`.
-That answer needs what the admission used to need: the lease is over, and every other old node has confirmed the order to end its members. It also confirms the term, that the generation is live, and that its checkpoint is the newest.
+That answer needs what the admission used to need: the lease is over, and every other old node has [confirmed the order](bugs/a-heartbeat-passed-for-a-members-end.md) to end its members. It also confirms the term, that the generation is live, and that its checkpoint is the newest.
 A new leader cannot know the old members' nodes, so it waits for the lease of any node that does not report, and for an answer from any that reports an old lease.
 
 Three things had to follow, since the lost node still counts as alive when the gang is placed:

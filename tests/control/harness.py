@@ -33,6 +33,7 @@ class FakeNode:
         self.leases, self.drivers, self.copies = [], [], {}
         self.cluster, self.term, self.is_silent = None, 0, False
         self.is_full, self.is_slow, self.orders = False, False, []  # A slow one's wait for `Bench.catch_up`.
+        self.is_stalled, self.assignments = False, []  # It is heard, and those wait for `Bench.obey`.
         self.witness, self.term_id = None, ""
         self.versions, self.processor = {}, messages.Processor()
         self.ailments, self.copied_bytes = messages.Ailments(), {}
@@ -170,6 +171,16 @@ class Bench:
             node.copies[order.artifact] = order.revision
             self.feed(Answered(node.peer, order, True))
 
+    def obey(self, node, count=None, succeeds=True):
+        """A stalled node takes its first assignments, or all and any more."""
+        taken, node.is_stalled = node.assignments[:count], bool(count) or not succeeds
+        del node.assignments[:count]
+        for effect in taken:
+            if succeeds:
+                node.leases = effect.request.leases
+            if isinstance(effect, Order):
+                self.feed(Answered(effect.peer, effect.request, succeeds))
+
     def end_lease(self, lease):
         self.send(messages.LeaseEnded(lease.id), self.nodes[lease.node].peer)
 
@@ -228,6 +239,8 @@ class Bench:
                 return [Written(self.revision)]
             case Reply(call) | Refuse(call) if call.id:
                 self._answers.pop(call).effect = effect
+            case Order(peer, Assign()) | Notify(peer, Assign()) if self._by_peer[peer].is_stalled:
+                self._by_peer[peer].assignments.append(effect)
             case Order(peer, Assign() as order):
                 self._perform(Notify(peer, order))
                 return [] if self._by_peer[peer].is_silent else [Answered(peer, order, True)]

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from drumline.errors import Error, GangRefusedError
-from drumline.protocol.control_messages import Lend, RemoveNode
+from drumline.protocol.control_messages import AdmitGang, Lend, RemoveNode
 from tests.control.harness import Bench
 
 
@@ -98,7 +98,7 @@ def test_a_gang_is_not_put_back_on_a_node_that_has_stopped(nodes):
     run = program.open_run(nodes)
     program.admit(run).result()
     bench.nodes["n1"].is_silent = True
-    answer = program.admit(run, after=0)
+    answer = program.send(AdmitGang(program.caller, run.id, 0, None, may_be_early=True))
     bench.wait(5.5)
     assert answer.result().generation == 1
     assert "n1" not in {lease.node for lease in answer.result().leases}

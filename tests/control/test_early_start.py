@@ -101,3 +101,66 @@ def test_a_restart_passes_over_a_node_that_has_just_joined():
     new, old = (id for id in bench.nodes if id != home)
     bench.kill(new), bench.register(new), bench.kill(home)
     assert admit(program, run, 0).result().leases[0].node == old
+
+
+def stall_a_member(bench, program, is_group=False):
+    """The loop of rank 1's node is stuck, and its pulse goes on. Rank 0 then ends."""
+    run = program.open_run(2, terms={} if is_group else {"epochs": "1"})
+    leases = program.admit(run).result().leases
+    (node := bench.nodes[leases[1].node]).is_stalled = True
+    bench.end_lease(leases[0])
+    return run, node
+
+
+def test_heartbeats_do_not_show_that_a_node_has_ended_its_members():
+    program = (bench := Bench(slots=1)).program()
+    run, node = stall_a_member(bench, program)
+    second = admit(program, run, 0)
+    bench.wait(9)
+    starting = await_start(program, run, second.result())
+    assert second.result().is_early and not starting.done
+    bench.obey(node)
+    bench.wait(0.1)
+    starting.result()
+
+
+@pytest.mark.parametrize("answer", ["to an earlier order", "a refusal", "a registration"])
+def test_only_the_order_to_end_them_shows_it(answer):
+    program = (bench := Bench(slots=2)).program()
+    run, other = (program.open_run(4, terms={"epochs": "1"}) for _ in range(2))
+    leases, _ = program.admit(run).result().leases, program.admit(other).result()
+    (node := bench.nodes[leases[0].node]).is_stalled = True
+    bench.machine._allocator.table.ask_for_sign_of_life(
+        bench.machine._allocator.table.machines[node.info.id], 0
+    )
+    bench.wait(0.1)
+    program.call(messages.AbortGeneration(program.caller, run.id, 0, "a member failed"))
+    program.call(messages.FinishUnchanged(program.caller, other.id))
+    if answer == "a registration":
+        bench.register(node.info.id)
+    else:
+        bench.obey(node, 1 if answer == "to an earlier order" else None, succeeds=answer != "a refusal")
+    second = admit(program, run, 0)
+    bench.wait(9)
+    assert leases[0] in node.leases and not await_start(program, run, second.result()).done
+
+
+@pytest.mark.parametrize("end", ["it obeys", "it falls silent", "it obeys a new leader"])
+def test_a_group_waits_for_the_actors_of_its_jobs_last_and_holds_nothing_meanwhile(end):
+    program = (bench := Bench(slots=1)).program()
+    run, node = stall_a_member(bench, program, is_group=True)
+    program.call(messages.FinishUnchanged(program.caller, run.id))
+    if end == "it obeys a new leader":
+        bench.restart_controller()
+        program.reconnect()
+    second = program.admit(program.open_run(2), timeout_s=1)
+    bench.wait(9)
+    assert not second.done and bench.machine._allocator.table.firm == 4
+    if end == "it falls silent":
+        node.is_silent = True
+        bench.wait(MIN_WARD_LEASE_S)
+        assert not second.done and node.info.id not in bench.machine._membership.live
+        bench.wait(1)
+    else:
+        bench.obey(node)
+    second.result()

@@ -66,6 +66,14 @@ class Process:
         self._cause = self._cause or cause
         self.signal(signal.SIGKILL)
 
+    def kill_with_descendants(self) -> None:
+        """They would otherwise run on until it has freed its memory."""
+        descendants = [] if self.ended.done() else linux.descendants([self.pid])
+        self.kill()
+        for pid in descendants:
+            with contextlib.suppress(OSError):
+                os.kill(pid, signal.SIGKILL)
+
     def kill_for(self, overuse: Overuse) -> None:
         self._overuse = overuse
         self.kill("memory")

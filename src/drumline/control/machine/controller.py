@@ -145,9 +145,11 @@ class Controller:
             case effects.Answered(peer, NoteCommit() | CopyArtifact() as order, succeeded):
                 if member := self._membership.by_peer.get(peer):
                     self._state.copies.answered(member, order, succeeded)
-            case effects.Answered(peer, Assign()):
+            case effects.Answered(peer, Assign() as order, succeeded):
                 if (member := self._membership.by_peer.get(peer)) and member.is_ready:
                     self._allocator.table.machines[member.info.id].asked_at = None
+                    if succeeded:
+                        self._state.generations.old_holders.note_obeyed(member.info.id, order.version)
             case effects.ClockSet(forward_s):
                 self._state.jobs.shift_deadlines(forward_s)
             case effects.Disconnected(peer, may_run):

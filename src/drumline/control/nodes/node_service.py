@@ -9,6 +9,7 @@ from drumline.control.machine.effects import EndProcesses, HangUp, Notify, Order
 from drumline.control.machine.schema import is_run_id
 from drumline.control.machine.state import ClusterState
 from drumline.control.nodes.membership import MemberNode
+from drumline.control.runs.old_holders import line_of
 from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
@@ -46,10 +47,9 @@ class NodeService:
         self._quiet: list[str] = []  # As programs were last told.
         self._unowned: list[tuple[MemberNode, HeldCopy]] = []
         self._uninformed: list[str] = []
-        self._assign_version = 0
+        self._old_holders = state.generations.old_holders
         if until := self._membership.ward_leases.silent_until:  # The records do not say whose they were.
-            for gang in self._runs.all.values():
-                state.generations.hold_back(gang, until)
+            self._old_holders.hold_back(self._all_lines(), until)
             for job in self._jobs.running.values():
                 job.starts_after = until
 
@@ -111,14 +111,12 @@ class NodeService:
         """It may be paused or cut off, so what takes over from its processes waits until those have ended."""
         quiet_at = self._membership.quiet_at(id)
         self._membership.ward_leases.note_silent(id, quiet_at)
-        is_unknown = id not in self._membership.live  # It never told this leader what it runs.
-        for gang in self._runs.all.values():
-            if id in gang.nodes or id in gang.left or (is_unknown and gang.record.state == "open"):
-                self._state.generations.hold_back(gang, quiet_at)
+        self._old_holders.note_silent(id, quiet_at)
+        if not (machine := self._allocator.table.machines.get(id)):  # It never told this leader what it runs.
+            self._old_holders.hold_back(self._all_lines(), quiet_at)
         for job in self._jobs.running.values():
             if job.record.node == id:
                 job.starts_after = quiet_at
-        machine = self._allocator.table.machines.get(id)
         if not machine or machine.leases or any(job.record.node == id for job in self._jobs.running.values()):
             self._membership.doubt_silence(id, quiet_at)
 
@@ -127,8 +125,10 @@ class NodeService:
         splits = self._membership.splits
         splits.review(self._membership.heard_since)
         if splits.may_be_at_work:
-            for gang in self._runs.all.values():
-                self._state.generations.hold_back(gang, self._outbox.now + SPLIT_LOOK_S, may_prepare=False)
+            self._old_holders.hold_back(self._all_lines(), self._outbox.now + SPLIT_LOOK_S, may_prepare=False)
+
+    def _all_lines(self) -> set[str]:
+        return {line_of(gang.record) for gang in self._runs.all.values()}
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)
@@ -142,6 +142,7 @@ class NodeService:
         if machine := self._allocator.table.machines.get(id):
             self._end_leases(machine, f"was lost with its node: {cause}", lambda held: True)
             self._allocator.remove_machine(machine)
+        self._old_holders.note_obeyed(id)
         self._jobs.node_died(id)
 
     def drop_unowned(self) -> None:
@@ -162,13 +163,13 @@ class NodeService:
         table, jobs = self._allocator.table, self._jobs
         if not (table.outdated or jobs.outdated):
             return
-        self._assign_version += 1
+        table.version += 1
         attempts = dict(jobs.attempts)
         for id in table.outdated | jobs.outdated:
             if (machine := table.machines.get(id)) and (member := self._membership.live[id]).is_ready:
                 leases = [held.lease for held in machine.leases.values() if held.visible]
                 drivers, reasons, machine.abort_reasons = jobs.orders_for(id), machine.abort_reasons, {}
-                assign = Assign(self._state.term, self._assign_version, leases, drivers, attempts, reasons)
+                assign = Assign(self._state.term, table.version, leases, drivers, attempts, reasons)
                 self._outbox.at_once((Order if id in table.to_ask else Notify)(member.peer, assign))
         table.outdated.clear()
         table.to_ask.clear()
@@ -226,6 +227,7 @@ class NodeService:
                 elif self._jobs.is_current(lease.caller) and (gang := self._runs.all.get(lease.pool)):
                     self._state.generations.adopt(gang, lease)
         table.outdated[id] = None
+        self._old_holders.note_report(id, report.leases)
         self._unowned += [(member, copy) for copy in self._copies.node_reported(member, report.copies)]
         self._membership.mark_ready(member)
         self._retry_waiting()

@@ -14,6 +14,7 @@ from drumline.control.machine.outbox import Outbox
 from drumline.control.machine.schema import RunRecord
 from drumline.control.nodes.membership import Membership
 from drumline.control.runs.copies import Copies
+from drumline.control.runs.old_holders import OldHolders, line_of
 from drumline.control.scheduling.allocator import Allocator
 from drumline.control.scheduling.gang_queue import Ticket, misfit
 from drumline.control.scheduling.slots import HeldLease, Machine
@@ -42,9 +43,6 @@ class GangRun:
     # By replica and rank. A rank's oldest replica is its member, and any other is a spare.
     spares: dict[tuple[int, int], HeldLease] = field(default_factory=dict)
     relays: dict[int, HeldLease] = field(default_factory=dict)  # By rank, which is below 0.
-    starts_after: float = 0.0  # Until then, members on a silent node may still wake.
-    prepares_after: float = 0.0
-    left: frozenset[str] = frozenset()  # The nodes of earlier generations, until a later one starts.
     widens: bool = False  # Its ranks use their nodes' idle slots.
     is_displaced: bool = False  # A node that is stopping leaves it too little room, so its yield is a loss.
     abort_reason: str = "it was aborted while another controller led"
@@ -78,8 +76,10 @@ class GangRun:
     def leases_of(self, replica: int) -> list[HeldLease]:
         return [held for held in self.leases if held.lease.replica == replica]
 
-    def placed_after(self, request: AdmitGang) -> float:
-        return self.prepares_after if request.may_be_early else self.starts_after
+    @property
+    def lines(self) -> tuple[str, str]:
+        """Whose old holders it waits for. A resumed run succeeds the one that saved its checkpoint."""
+        return line_of(self.record), self.resumed
 
     def is_live(self, generation: int) -> bool:
         return self.record.live and generation == self.record.current
@@ -102,6 +102,7 @@ class Generations:
     ) -> None:
         self._outbox, self._events, self._membership = outbox, events, membership
         self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
+        self.old_holders = OldHolders(outbox, self._table, PREPARING_S)
 
     def admit(self, call: RequestId, gang: GangRun, request: AdmitGang) -> None:
         record = gang.record
@@ -132,8 +133,7 @@ class Generations:
         is_restarting = gang.is_displaced or (record.generations > 0 and record.ended_by == "loss")
         shape = *sizes, record.slots_per_worker, is_restarting
         ticket = Ticket(record.id, *shape, self._outbox.now, request, record.processor, gang.nodes)
-        ticket.memory = record.memory
-        ticket.starts_after, ticket.priority = gang.placed_after(request), self._jobs.priority_of(record.job)
+        ticket.memory, ticket.priority = record.memory, self._jobs.priority_of(record.job)
         return ticket
 
     def _refit(self, gang: GangRun, ticket: Ticket) -> bool:
@@ -149,27 +149,17 @@ class Generations:
         self._outbox.save(record)
         return True
 
-    def hold_back(self, gang: GangRun, until: float, may_prepare: bool = True) -> None:
-        """Its members on a silent node may wake until then."""
-        gang.starts_after = max(gang.starts_after, until)
-        gang.prepares_after = max(gang.prepares_after, until - PREPARING_S * may_prepare)
-        if ticket := self._queue.tickets.get(gang.record.id):
-            ticket.starts_after = gang.placed_after(ticket.request)
-
     def await_start(self, gang: GangRun, request: AwaitStart) -> None:
         if not gang.is_live(request.generation):
             raise FencedError(gang.abort_reason)
         if gang.record.saved != request.saved:
             raise FencedError("the checkpoint that it had fetched is no longer the newest")
-        if not self._try_to_start(gang):
+        if not self._may_start(gang):
             raise NotYet
         self._outbox.confirm_term()
 
-    def _try_to_start(self, gang: GangRun) -> bool:
-        if self._outbox.now < gang.starts_after or self._queue.is_any_silent(gang.left):
-            return False
-        gang.left = frozenset()
-        return True
+    def _may_start(self, gang: GangRun) -> bool:
+        return self._outbox.now >= self.old_holders.starts_after(gang.lines)
 
     def note_yield(self, gang: GangRun) -> None:
         """Its next generation waits for its slots, however long that takes."""
@@ -183,6 +173,10 @@ class Generations:
         self.abort(gang, request.generation, request.reason)
 
     def start_ready(self, runs: dict[str, GangRun]) -> None:
+        old = self.old_holders
+        for ticket in self._queue.tickets.values():
+            placed_after = old.prepares_after if ticket.request.may_be_early else old.starts_after
+            self._queue.postpone(ticket, placed_after(runs[ticket.run].lines))
         while ready := self._queue.next_ready():
             with Blame(ready[0].request.caller.job):
                 self._start(runs[ready[0].run], *ready)
@@ -243,7 +237,11 @@ class Generations:
             gang.members[lease.rank] = gang.spares.pop(min(heirs))
             gang.nodes = frozenset(each.lease.node for each in gang.members.values())
         held.machine.abort_reasons[lease.id] = reason
+        self._remove(held)
+
+    def _remove(self, held: HeldLease) -> None:
         self._table.remove(held)
+        self.old_holders.note_ended(held.lease)
 
     def abort(self, gang: GangRun, generation: int, reason: str) -> None:
         if not gang.is_live(generation):
@@ -260,7 +258,6 @@ class Generations:
     def adopt(self, gang: GangRun, lease: Lease) -> None:
         """Hold a lease of the live generation, such as one that an earlier leader granted."""
         if not gang.is_live(lease.generation):
-            gang.left |= {lease.node}
             return self._table.ask_for_sign_of_life(self._table.machines[lease.node], self._outbox.now)
         held = self._table.add(lease, self._outbox.now)
         if lease.rank < 0:
@@ -276,7 +273,7 @@ class Generations:
         self, gang: GangRun, calls: list[RequestId], generation: int, members: dict[int, HeldLease]
     ) -> None:
         leases = [members[rank].lease for rank in range(len(members))]
-        is_early = not self._try_to_start(gang)
+        is_early = not self._may_start(gang)
         for call in calls:
             self.reply_with_saved(call, gang, lambda saved: Placement(generation, leases, saved, is_early))
 
@@ -294,7 +291,7 @@ class Generations:
     def _start(self, gang: GangRun, ticket: Ticket, room: Counter[Machine]) -> None:
         record, machines = gang.record, ticket.placed
         record.live, record.running, record.ended_by = True, None, "loss"
-        gang.is_displaced, gang.left = False, gang.left | gang.nodes
+        gang.is_displaced = False
         record.members = len(machines) if len(machines) != record.workers else None
         record.fewest = ticket.workers if ticket.workers < ticket.ranks else None
         gang.nodes = frozenset(machine.info.id for machine in machines)
@@ -312,7 +309,7 @@ class Generations:
         gang.record.live = False
         self._outbox.save(gang.record)
         for held in gang.leases:
-            self._table.remove(held)
+            self._remove(held)
         gang.members.clear()
         gang.spares.clear()
         gang.relays.clear()

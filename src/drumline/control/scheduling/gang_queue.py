@@ -51,7 +51,7 @@ class Ticket:
     priority: int = 0
     fits_since: float | None = None
     is_nested: bool = False  # One of its job's workers asked for it.
-    starts_after: float = 0  # When the lease of its old members on a silent node is over.
+    starts_after: float = 0  # When its old members have ended. Infinite until that is known.
     memory: int = 0
     keeps_processor: bool = False  # Whether it waits for room on that kind.
 
@@ -107,6 +107,10 @@ class GangQueue:
         if request.after >= ticket.request.after and request != ticket.request:
             ticket.request = request
             self.add(ticket)
+
+    def postpone(self, ticket: Ticket, until: float) -> None:
+        if max(until, self._outbox.now) != max(ticket.starts_after, self._outbox.now):
+            ticket.starts_after, self._examined_firm = max(until, self._outbox.now), None
 
     def remove(self, run: str) -> Ticket | None:
         self._places_kept.pop(run, None)
@@ -247,7 +251,7 @@ class GangQueue:
             return None
         while self._uncleared and self._is_ready(ticket, self._uncleared[-1]):
             self._uncleared.pop()
-        if self._uncleared or (not ticket.request.may_be_early and self.may_have_members(ticket.previous)):
+        if self._uncleared:
             return None
         machines = Counter(ticket.machines)
         self.remove(ticket.run)
@@ -316,19 +320,6 @@ class GangQueue:
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
         return machine.asked_at is None and (ticket.request.lent or self._pools.is_clear(machine))
 
-    def may_have_members(self, nodes: Iterable[str]) -> bool:
-        """Old ones, until each node has answered the order to end them. A paused one falls silent."""
-        machines = filter(None, map(self._table.machines.get, nodes))
-        return any(each.asked_at is not None and not self._is_unresponsive(each) for each in machines)
-
-    def is_any_silent(self, nodes: Iterable[str]) -> bool:
-        """Not heard since its answer was due. The leader may bear that for longer than a hold may last."""
-        machines, live = filter(None, map(self._table.machines.get, nodes)), self._membership.live
-        return any(
-            each.asked_at is not None and live[each.info.id].heard_at <= each.asked_at + ANSWER_WAIT_S
-            for each in machines
-        )
-
     def _is_unresponsive(self, machine: Machine) -> bool:
         return machine.asked_at is not None and self._outbox.now - machine.asked_at > ANSWER_WAIT_S
 
@@ -372,6 +363,8 @@ class GangQueue:
                 break
             if now < ticket.starts_after:  # It keeps its place, and holds no slot meanwhile.
                 self._ahead = f"run {ticket.run}, which is restarting"
+                if not ticket.restarting:  # A turn that is due begins, or a brief lease would pass for it.
+                    self._is_batch_turn(ticket.priority)
                 break
             if ticket.slots <= self._table.firm and self.would_fit(ticket, Counter()):
                 ticket.fits_since = now if fits_since is None else fits_since

@@ -51,6 +51,7 @@ class SlotTable:
         self.firm = 0  # Over all machines that are not draining.
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
         self.to_ask: set[str] = set()  # Those among them that must answer.
+        self.version = 0  # Of the last orders that were sent.
         self.on_room: Callable[[Machine], None] = lambda machine: None
         self._by_free: dict[int, OrderedDict[str, Machine]] = {}
         self._lease_prefix = lease_prefix
@@ -77,8 +78,12 @@ class SlotTable:
     def ask_for_sign_of_life(self, machine: Machine, now: float) -> None:
         if machine.asked_at is None:
             machine.asked_at = now
-            self.outdated[machine.info.id] = None
-            self.to_ask.add(machine.info.id)
+            self.ask(machine.info.id)
+
+    def ask(self, node: str) -> None:
+        """Have it answer its next orders."""
+        self.outdated[node] = None
+        self.to_ask.add(node)
 
     def roomiest(self, at_least: int) -> Iterator[Machine]:
         """Machines with the most free slots first, and among equals the one least recently changed."""
