@@ -42,6 +42,7 @@ from drumline.training.messages import MemberSpec
 
 Function = Callable[[Rows], Any]
 Place = tuple[int, int, bool]  # The step, the epoch, and whether it is in a batch.
+Task = tuple[Shelf, Form, int, int]  # With the rows in a piece, and a digest of what the ranks must agree on.
 STEP_SHELVES = 4  # For the loader's batches, which are shelved a step early. The rest are for other rows.
 # A function is checked in its first calls, in its first of each epoch, and in one of this many.
 FIRST_CHECKS, CHECK_EVERY = 3, 1021
@@ -199,23 +200,26 @@ class MapReduce:
             self._reaches[name] = Reach(found.overwritten)
         key = self._seed + repr((place, self._calls_in_place)).encode()
         call = _Call(fn, key, self._reaches[name], found.result_bytes)
+        relay = group.exchange if isinstance(group.exchange, RelayExchange) else None
+        task = shelf, form, piece_rows, terms
         with self._one_thread():
-            if is_for_helpers and self.slots > 1:
-                self._compute_with_helpers(name, call, batch, shelf, shelved, piece_rows, terms)
-                result = self._add_directly(shelf, terms, count)
-            elif isinstance(relay := group.exchange, RelayExchange):
+            if has_helpers := is_for_helpers and self.slots > 1:
+                self._compute_with_helpers(name, call, batch, rows, task)
+                if relay:
+                    self._offer(relay, position := group.begin_call(), self._member, count, group.flags)
+            elif relay:
                 position = group.begin_call()
-                self._offer_batches(relay, position, call, shelf, form, piece_rows, terms)
-                _check_unchanged(batch, digest)  # Now that the node no longer waits for this member.
-                found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-                self._check_help(call, batch, shelf, form, piece_rows)
-                result = self._collect(relay, position, terms)
+                for last in self._complete_batches(call, *task):
+                    # Whoever ends a batch offers its sum, so the node need not wait for that rank.
+                    flags = self._table.flags_of(shelf, last.member)
+                    self._offer(relay, position, last.member, last.of, flags)
             else:
-                _check_unchanged(batch, digest)
-                found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
-                self._compute_own(call, shelf, form, piece_rows, terms)
+                self._compute_own(call, *task)
+            _check_unchanged(batch, digest)  # Now that no relay waits for this member.
+            found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
+            if not has_helpers:
                 self._check_help(call, batch, shelf, form, piece_rows)
-                result = self._add_directly(shelf, terms, count)
+        result = self._collect(relay, position, terms) if relay else self._add_directly(shelf, terms, count)
         found.result_bytes = result.nbytes
         if self.is_compared:
             with self._seeds, self._one_thread():
@@ -228,24 +232,13 @@ class MapReduce:
     def _table(self) -> PieceTable:
         return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
 
-    def _compute_with_helpers(
-        self,
-        name: str,
-        call: _Call,
-        batch: Rows,
-        shelf: Shelf,
-        shelved: _Shelved,
-        piece_rows: int,
-        terms: int,
-    ) -> None:
-        group, found, (digest, form, rows, _) = self._group, self.findings[name], shelved
+    def _compute_with_helpers(self, name: str, call: _Call, batch: Rows, rows: int, task: Task) -> None:
+        group, found, (shelf, form, piece_rows, _) = self._group, self.findings[name], task
         (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
         probe = self._probe_of(name, batch, length)
-        order = pickle.dumps((probe, self._tensors, call.key, task := (shelf, form, piece_rows, terms)))
+        order = pickle.dumps((probe, self._tensors, call.key, task))
         is_helped = count > 1 and helpers.begin(call.fn, order, _most_sent(found))
         try:
-            _check_unchanged(batch, digest)
-            found.inputs.note_call(self.purity.roots(call.fn), found.result_bytes)
             answer = self._answer_to(name, call.fn, probe) if is_helped else b""
             if is_helped and (rows >= LONG_BATCH_ROWS or not isinstance(group.exchange, RelayExchange)):
                 group.meanwhile()
@@ -300,24 +293,10 @@ class MapReduce:
         for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
             pass
 
-    def _offer_batches(
-        self,
-        relay: RelayExchange,
-        position: bytes,
-        own: _Call,
-        shelf: Shelf,
-        form: Form,
-        piece_rows: int,
-        terms: int,
-    ) -> None:
-        """Whoever ends a batch's last piece offers its sum, so the node need not wait for that rank."""
-        table = self._table
-        for piece, result in self._complete_batches(own, shelf, form, piece_rows, terms):
-            call, combiner = table.call_of(piece.member, piece.of), _combiner_of(result.dtype)
-            table.add_up(piece.member, piece.of, combiner, relay.slot_of(piece.member, result.nbytes))
-            relay.offer(
-                piece.member, position + call, table.flags_of(shelf, piece.member), combiner, result.nbytes
-            )
+    def _offer(self, relay: RelayExchange, position: bytes, member: int, count: int, flags: int) -> None:
+        combiner, size = _described(call := self._table.call_of(member, count))
+        self._table.add_up(member, count, combiner, relay.slot_of(member, size))
+        relay.offer(member, position + call, flags, combiner, size)
 
     def _collect(self, relay: RelayExchange, position: bytes, terms: int) -> Array:
         stamp, total = self._group.collect(relay)
@@ -357,7 +336,7 @@ class MapReduce:
 
     def _complete_batches(
         self, own: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int
-    ) -> Iterator[tuple[Piece, Array]]:
+    ) -> Iterator[Piece]:
         """Compute pieces while there are any, and yield each that was the last of its batch."""
         table = self._table
         with self._seeds:
@@ -370,7 +349,7 @@ class MapReduce:
                 if table.finish(shelf, piece, call, result, perf_counter() - began):
                     if piece.member != self._member:
                         table.wake(shelf, piece)
-                    yield piece, result
+                    yield piece
 
     def _result_of(self, call: _Call, piece: Piece) -> Array:
         key = call.key + _PIECE.pack(self._group.team[piece.member], piece.number)
@@ -481,6 +460,13 @@ def _digest_of(batch: Rows) -> int:
 @lru_cache(64)
 def _combiner_of(dtype: np.dtype[Any]) -> Combiner:
     return COMBINERS["sum"], DTYPES.index(dtype.name) - 1
+
+
+@lru_cache(256)
+def _described(call: bytes) -> tuple[Combiner, int]:
+    """How results are added, and their bytes."""
+    _, name, shape, _ = Call.unpack(call)
+    return _combiner_of(dtype := np.dtype(name)), prod(shape) * dtype.itemsize
 
 
 @lru_cache(256)
