@@ -6,9 +6,9 @@ import mmap
 import pickle
 import sys
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from operator import is_
+from operator import attrgetter, is_
 from types import BuiltinFunctionType, CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -25,6 +25,7 @@ from drumline.training.member.map_reduce.reach import ENTRY_BYTES, Reader, Unrea
 ALIGNMENT = 64
 TOO_MUCH = "too much state, or an object that cannot be pickled"
 _GANG, _EPOCH = "drumline.training.member.handle.Gang", "drumline.training.member.loop.epoch.Epoch"
+_LAYOUT = attrgetter("dtype", "shape", "strides")
 _PICKLED_AS_THEY_ARE = OrderedDict, SimpleNamespace, partial, BuiltinFunctionType
 
 
@@ -32,6 +33,7 @@ class _Holder(NamedTuple):
     read: Callable[[], Mapping[Any, Any]]
     write: Callable[[Mapping[Any, Any]], object]
     at_fork: Mapping[Any, Any]
+    parts: tuple[Any, ...]  # Its keys and values then.
 
 
 class Mirror:
@@ -52,7 +54,11 @@ class Mirror:
         self._tensors: list[tuple[Any, Any, tuple[Any, ...]]] = []  # Each with its `data` and layout.
         self._opaque: list[Any] = []
         self._empty_caches: list[Any] = []
-        self._marks: list[Callable[[], object]] = [libraries.settings]  # None of their results may change.
+        self._typed: list[Any] = []
+        self._shaped: list[Any] = []  # NumPy's arrays.
+        # The results of the first must stay equal, and those of the second the same objects.
+        self._marks: list[Callable[[], object]] = [libraries.settings]
+        self._fixed: list[Callable[[], Iterable[Any]]] = []
         for _, obj, kind, held, edges, _ in walk({"fn": fn}, lambda _, obj: libraries.kind_in_fork(obj)):
             self._known[id(obj)] = obj
             self._follow(obj, kind)
@@ -60,21 +66,20 @@ class Mirror:
             more += libraries.further(obj)
             more += [vars(obj)] if libraries.class_of(obj) == _GANG else []
             edges.update({("<more>", at): each for at, each in enumerate(more) if type(each) not in PLAIN})
-        for read in libraries.readers_of_names(list(self._known.values())):
-            self._keep_same(read)
+        self._fixed += libraries.readers_of_names(list(self._known.values()))
         self._filled = len(self._holders)
         for each in self._empty:
             self._hold(each, "mapping")
         spans = memory.private_spans(self._arrays)
         self._regions, self._new = Regions((span[0], memory.bytes_at(span)) for span in spans), Regions(())
         self._entry_bytes = ENTRY_BYTES * sum(len(each.at_fork) for each in self._holders)
-        self._marked = self._mark()
+        self._marked, self._kept = self._mark(), self._fixed_now()
         self._message = np.frombuffer(mmap.mmap(-1, most_bytes), np.uint8)
         self._own = np.frombuffer(mmap.mmap(-1, most_bytes, mmap.MAP_PRIVATE), np.uint8)
 
     def send(self, fn: Any, order: bytes) -> None:
         """In the member, while no helper reads."""
-        if self._mark() != self._marked:
+        if self._mark() != self._marked or not _are_same(self._fixed_now(), self._kept):
             raise UnmirroredError(
                 "a set, a cache, a hook, or a library's object or setting that keeps changing"
             )
@@ -134,19 +139,19 @@ class Mirror:
         elif cls in (dict, OrderedDict) and not obj:
             self._empty.append(obj)
         elif issubclass(cls, set):  # Filling it anew could change its order.
-            self._keep_same(partial(list, obj))
+            self._fixed.append(partial(list, obj))
         elif kind in kinds.CONTAINERS:
             self._hold(obj, kind)
             if cls is FunctionType:
                 self._functions.add((id(obj.__code__), id(obj.__globals__)))
                 self._known |= {id(each): each for each in (obj.__code__, obj.__globals__)}
-                self._keep_same(lambda: [obj.__code__, obj.__defaults__, obj.__kwdefaults__])
+                self._fixed.append(partial(attrgetter("__code__", "__defaults__", "__kwdefaults__"), obj))
                 if libraries.further(obj):
-                    self._keep_same(partial(libraries.imports_of, obj))
+                    self._fixed.append(partial(libraries.imports_of, obj))
             elif cls not in (CellType, kinds.Globals):
-                self._marks.append(partial(type, obj))
+                self._typed.append(obj)
         elif cls is CACHE and kind == "link" and obj.cache_info().maxsize:
-            self._keep_same(lambda: sorted(gc.get_referents(obj), key=id))
+            self._fixed.append(lambda: sorted(gc.get_referents(obj), key=id))
             self._empty_caches += [] if obj.cache_info().currsize else [obj]
         elif (name := libraries.class_of(obj)) == _GANG:
             self._hold_named(obj._state, "step", "shown_step")
@@ -158,7 +163,7 @@ class Mirror:
     def _follow_array(self, array: Any) -> None:
         if isinstance(array, np.ndarray):
             self._arrays.append(array)
-            self._marks.append(partial(memory.layout_of, array))
+            self._shaped.append(array)
             return
         self._arrays.append(data := array.data)
         self._tensors.append((array, data, memory.layout_of(array)))
@@ -167,19 +172,22 @@ class Mirror:
             self._hold_named(array, "requires_grad", "grad")
 
     def _hold(self, obj: Any, kind: Kind) -> None:
-        read = partial(contents, obj, kind)
-        self._holders.append(_Holder(read, partial(put_back, obj, kind, natively=True), read()))
+        self._holders.append(
+            _holder(partial(contents, obj, kind), partial(put_back, obj, kind, natively=True))
+        )
 
     def _hold_named(self, obj: Any, *names: str) -> None:
         def read() -> dict[str, Any]:
             return {name: getattr(obj, name) for name in names}
 
-        self._holders.append(_Holder(read, partial(_set_named, obj), read()))
+        self._holders.append(_holder(read, partial(_set_named, obj)))
 
-    def _keep_same(self, read: Callable[[], list[Any]]) -> None:
-        kept = read()
-        self._known[id(kept)] = kept  # So that their ids are not used again.
-        self._marks.append(lambda: list(map(id, read())))
+    def _fixed_now(self) -> list[Any]:
+        """Not their ids: each call of `id` runs a member's audit hooks."""
+        found: list[Any] = list(map(type, self._typed))
+        for read in self._fixed:
+            found += read, *read()
+        return found
 
     def _mark(self) -> list[object]:
         reader = Reader(self._most_bytes)
@@ -188,13 +196,12 @@ class Mirror:
                 reader.add_pickle(obj)
         except UnreadableError as error:
             raise UnmirroredError(TOO_MUCH) from error
-        return [reader.digest.intdigest(), *[mark() for mark in self._marks]]
+        return [reader.digest.intdigest(), *map(_LAYOUT, self._shaped), *[mark() for mark in self._marks]]
 
     def _changes(self) -> Iterator[tuple[int, Mapping[Any, Any]]]:
         holders = self._holders if any(self._empty) else self._holders[: self._filled]
-        for index, (read, _, then) in enumerate(holders):
-            now = read()
-            if len(now) != len(then) or not all(map(is_, (*now, *now.values()), (*then, *then.values()))):
+        for index, (read, _, _, then) in enumerate(holders):
+            if not _are_same((*(now := read()), *now.values()), then):
                 yield index, now
 
     def _write(self, at: int, data: Any) -> int:
@@ -207,6 +214,14 @@ class Mirror:
         data = self._regions.find(span)
         array = memory.array_in(self._new.find(span) if data is None else data, *layout)
         return array if type(array) in (cls, np.ndarray) else cls(array, requires_grad=False)
+
+
+def _holder(read: Callable[[], Mapping[Any, Any]], write: Callable[[Mapping[Any, Any]], object]) -> _Holder:
+    return _Holder(read, write, held := read(), (*held, *held.values()))
+
+
+def _are_same(these: Sequence[Any], those: Sequence[Any]) -> bool:
+    return len(these) == len(those) and all(map(is_, these, those))
 
 
 def can_be_mirrored(fn: Any, most_bytes: int) -> bool:
@@ -225,8 +240,8 @@ class _Pickler(pickle.Pickler):
         self._mirror, self._known = mirror, mirror._known
 
     def persistent_id(self, obj: Any) -> int | None:
-        if id(obj) in self._known:
-            return id(obj)
+        if (number := id(obj)) in self._known:
+            return number
         if type(obj) in (set, frozenset) and len(obj) > 1:
             raise UnmirroredError("a new set in many steps")
         return None
