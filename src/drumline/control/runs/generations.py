@@ -103,6 +103,7 @@ class Generations:
         self._outbox, self._events, self._membership = outbox, events, membership
         self._table, self._queue, self._copies, self._jobs = allocator.table, allocator.queue, copies, jobs
         self.old_holders = OldHolders(outbox, self._table, PREPARING_S)
+        self._pools = allocator.pools
 
     def admit(self, call: RequestId, gang: GangRun, request: AdmitGang) -> None:
         record = gang.record
@@ -205,6 +206,8 @@ class Generations:
             held = members[rank] = self._table.add(lease, self._outbox.now)
             held.visible = False
             self._table.lend(held, ticket.request.lent)
+        for machine in dict.fromkeys(ticket.placed):
+            self._pools.make_memory(machine)
 
         def publish() -> None:
             for held in members.values():

@@ -198,6 +198,12 @@ class Pools:
                 self._revoke(held, grace_s)
                 overdrawn -= held.occupied
 
+    def make_memory(self, machine: Machine) -> None:
+        """Ends the newest batch leases that a new gang's ranks leave no memory for, before those grow."""
+        batch = [held for held in machine.leases.values() if held.lease.kind == "batch" and held.occupied]
+        for held in batch[::-1][: machine.workers_too_many()]:
+            self._revoke(held, 0)
+
     def evict(self, machine: Machine) -> None:
         """Revoke all its batch leases, and let their running tasks end."""
         self.drop_claims(machine)
@@ -330,14 +336,17 @@ class Pools:
     def _room_for(self, pool: Pool) -> Machine | None:
         slots = max(pool.want.slots, bool(pool.want.memory))
         machines = self._table.roomiest(slots) if slots else self._table.machines.values()
-        troubled = None
+        troubled = full = None
         for machine in (machine for machine in machines if self._suits(pool, machine)):
             if pool.want.memory and machine.free < pool.want.slots_on(machine.info):
                 continue
-            if not self.trouble_of(machine.info.id):
+            if machine.workers_too_many(1):
+                full = full or machine
+            elif not self.trouble_of(machine.info.id):
                 return machine
-            troubled = troubled or machine
-        return troubled
+            else:
+                troubled = troubled or machine
+        return troubled or full
 
     def _grant_on(self, pool: Pool, machine: Machine) -> None:
         want = pool.want
@@ -352,6 +361,8 @@ class Pools:
             room >= pool.want.slots_on(machine.info)
             and not machine.is_draining
             and machine.info.id not in pool.want.avoid
+            # One task can always run, or ranks that fill all the memory would wait for their rows for ever.
+            and not (machine.workers_too_many(1) and any(held.occupied for held in pool.leases.values()))
         )
 
     def _honour_claims(self, machine: Machine) -> None:

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from drumline.protocol.sharing import most_workers
 from drumline.protocol.types import Lease, NodeInfo
 
 
@@ -21,6 +22,14 @@ class Machine:
     @property
     def has_members(self) -> bool:
         return any(held.lease.kind == "gang" for held in self.leases.values())
+
+    def workers_too_many(self, more: int = 0) -> int:
+        """For its memory. Ranks that share slots can fill that, and so leave none to lend with the slots."""
+        if len(self.leases) + more <= (most := int(most_workers(self.info))):
+            return 0
+        held = self.leases.values()
+        count = sum(each.lease.rank >= 0 if each.lease.kind == "gang" else each.occupied > 0 for each in held)
+        return max(count + more - most, 0)
 
 
 @dataclass(eq=False, slots=True)

@@ -45,6 +45,8 @@ from drumline.training.relay_messages import FromRelay
 from drumline.training.repeats import RepeatAgainError
 
 OUTPUT_WAIT_S = 1.0
+# A module that names `dl.Gang` loads these. Ranks that share slots have no memory for a copy each.
+_PUBLIC_MODULES = "drumline.training.api", "drumline.steps.api", "drumline.data.api"
 
 _ABOUT_REPLICAS = FromRelay, SnapshotTaken, AwaitRelays, HandedOver, StateDigested, LeftLoop
 _NOTICES: tuple[type, ...] = (
@@ -125,6 +127,8 @@ class Generation:
     def remote(self, actor: type) -> ActorClass:
         """Relays are forked from the members' warm parent, so a node needs no second one."""
         preload = (self._owner.spec.member_class.__module__, *self._spec.libraries)
+        if not all(lease.slots for lease in self._leases):
+            preload += _PUBLIC_MODULES
         placed = remote(actor).options(inline=True, preload=preload, threads=self._spec.threads)
         return placed._in(self._owner.setting)
 

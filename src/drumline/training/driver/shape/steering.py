@@ -10,13 +10,13 @@ from typing import TypeVar
 
 from drumline.errors import Error
 from drumline.protocol.move_messages import CouldSpread, IdleSlots, Offer, Survey
+from drumline.protocol.sharing import most_sharing
 from drumline.protocol.types import Lease
 from drumline.rpc.frames import Request
 from drumline.runtime.leases.groups import admission
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.shape.policy import Outlook
 from drumline.training.messages import MemberProgress
-from drumline.training.sharing import most_sharing
 
 T = TypeVar("T")
 

@@ -5,8 +5,6 @@ Set-up, and the code above a batch loop, may empty a log or a folder as they did
 
 import contextlib
 import os
-import shutil
-import tempfile
 
 
 class SavedFiles:
@@ -20,6 +18,9 @@ class SavedFiles:
         """Other ranks may do this at once. The first whole copy stays, and was made before any change."""
         if os.path.islink(path) or not os.path.isfile(path) or self.has_copy(path):
             return
+        import shutil  # Each rank's supervisor would hold a megabyte for these two.
+        import tempfile
+
         with tempfile.NamedTemporaryFile(dir=os.path.dirname(path), prefix=".") as made:
             shutil.copyfile(path, made.name)
             os.fsync(made.fileno())
@@ -31,6 +32,8 @@ class SavedFiles:
 
     def put_back(self, path: str, size: int | None) -> None:
         """The file keeps its inode, since it may be open. It is cut to `size`."""
+        import shutil
+
         with contextlib.suppress(FileNotFoundError):  # Another of its writers has done it.
             with open(self._copy_of(path), "rb") as copy, open(path, "wb") as file:
                 shutil.copyfileobj(copy, file)

@@ -11,6 +11,7 @@ from types import ModuleType
 from typing import Any
 
 from drumline.runtime.code.ownership import is_users
+from drumline.runtime.variables.recording import record
 from drumline.storage.artifact_client import digest_of
 from drumline.training.checkpoints.format import STATELESS
 from drumline.training.collectives.pickling import dumps
@@ -37,7 +38,9 @@ class WholeState:
 
     def __init__(self, tracker: Tracker) -> None:
         self._tracker = tracker
-        self._known_packages = {name.partition(".")[0] for name in sys.modules} | sys.stdlib_module_names
+        # To walk or join these sets would copy the warm parent's pages.
+        own = {name.partition(".")[0] for name in record.after_libraries()}
+        self._known_packages = own, record.library_packages, sys.stdlib_module_names
         self._obstacle: str | None = None
 
     def digests(self) -> tuple[dict[str, str], str | None]:
@@ -157,7 +160,7 @@ class WholeState:
         return {
             LIBRARY_PREFIX + name: _digest(list(_counters_in(vars(module), name, depth=2)))
             for name, module in list(sys.modules.items())
-            if name.partition(".")[0] not in self._known_packages
+            if not any(name.partition(".")[0] in known for known in self._known_packages)
             and isinstance(module, ModuleType)
             and not is_users(name)
         }
