@@ -73,9 +73,7 @@ class MemoryWatch:
             self.spare_bytes = self._measure_spare(linux.anonymous_bytes)
             if self.spare_bytes < self.margin_bytes:
                 await self._arena.give_back()
-            if len(running := workers()) > 2 * self._slots:  # Its workers have no memory to spare for it.
-                linux.return_free_memory()
-            if running and self.spare_bytes < self.margin_bytes:
+            if (running := workers()) and self.spare_bytes < self.margin_bytes:
                 # The exact measure walks the page tables, which is too slow for the loop.
                 self.spare_bytes, uses = await asyncio.to_thread(self._measure_exactly, running)
                 if victim := choose_victim(uses, self.spare_bytes, self.margin_bytes):

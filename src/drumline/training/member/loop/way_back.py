@@ -1,7 +1,6 @@
 """How a checkpoint's state comes back, as the function enters its loops. See journal/restore-order.md."""
 
 from drumline.errors import ResumeError
-from drumline.system import linux
 from drumline.training.checkpoints.format import RankState
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.member.determinism.torch_seeds import end_set_up
@@ -125,7 +124,6 @@ class WayBack:
             self.end_if_unchanged()
         self._tracker.arrive("epochs", source)
         self.set_up.after_baseline()
-        linux.return_free_memory()  # Set-up's, of which the steps may need none.
 
     def _can_go_on(self, saved: RankState, terms: Terms, has_steps_left: bool) -> tuple[bool, str | None]:
         """Of a finished run. With that comes the reason why it can take no edit, if there is one."""
