@@ -1,5 +1,7 @@
 """Work that fits is not refused, and waits for no lower job and no replica."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -152,3 +154,41 @@ def test_a_gang_that_waits_for_a_lasting_group_holds_no_other_back():
     train(child, 2)
     bench.wait(20)
     assert child.admitted.done and not large.admitted.done
+
+
+def crowd(ranks, store_mb=0):
+    """The leases of a job that wants all the slots of two nodes, on which its ranks wait for rows."""
+    bench = Bench(nodes=0)
+    for id in "n0", "n1":
+        bench.nodes[id] = FakeNode(NodeInfo(id, 0, "", "", "h0", 2, store_mb * 2**20))
+        bench.register(id)
+    (program := bench.program()).want(4)
+    run = program.call(messages.OpenRun(program.caller, 0, None, ranks, 1, TRAINS, False, min_workers=4))
+    admitted = program.send(messages.AdmitGang(program.caller, run.id, -1, None, lent=True, sizes=(4, ranks)))
+    bench.wait(0.3)
+    return program, Counter(lease.node for lease in admitted.result().leases)
+
+
+@pytest.mark.parametrize(
+    "ranks, store_mb, tasks", [(4, 0, 4), (6, 0, 2), (7, 0, 1), (7, 100, 3), (8, 200, 4)]
+)
+def test_ranks_lend_only_the_slots_that_their_node_has_memory_for(ranks, store_mb, tasks):
+    program, on_node = crowd(ranks, store_mb)
+    assert len(leases := program.pool().leases) == tasks
+    assert max((on_node + Counter(lease.node for lease in leases)).values()) <= 4 + store_mb // 100
+
+
+def test_a_pools_only_task_goes_to_the_node_that_has_memory_for_it():
+    program, on_node = crowd(7)
+    for _ in range(3):
+        program.want(0)
+        program.bench.end_lease(program.pool().leases[0])
+        program.want(4)
+        assert [on_node[lease.node] for lease in program.pool().leases] == [3]
+
+
+def test_ranks_that_fill_all_the_memory_still_get_their_rows_from_one_task():
+    program, _ = crowd(8)
+    [lease] = program.pool().leases
+    program.bench.wait(30)
+    assert (program.pool().leases, program.pool().revoked) == ([lease], [])

@@ -100,6 +100,8 @@ def test_replicas_last_through_epochs_and_take_over(make_cluster, kind):
         cluster.wait_for_status(lambda status: status["gangs"], "the run")
         cluster.wait_for_status(lambda status: status["gangs"][0]["step"], "the first step")
         wait_for(lambda: len(events(cluster, "replica ready")) >= (1 if kind == "best" else 2), "replicas")
+        if kind == "libraries":  # Each process's `rich`, which sklearn imports, has a random counter.
+            assert not any("the library" in text for text in events(cluster, "copy started"))
         step = cluster.status()["gangs"][0]["step"]
         cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > step + 110)
         cluster.kill(cluster.status()["gangs"][0]["members"][0]["node"])

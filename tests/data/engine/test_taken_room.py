@@ -160,3 +160,17 @@ def test_narrow_scattered_rows_keep_to_the_bound_of_a_lone_slot(make_cluster, mo
             sample = outside.sample(pids, disks)
             most = max(most, sample.shared_bytes["n0"] + sample.private_bytes["n0"] >> 20)
     assert running.result().values == [count] and most <= 64 + BOUND_MB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one task runs even where no node has room")
+def test_ranks_that_fill_every_node_keep_to_the_bound_while_their_rows_are_made(make_cluster, monkeypatch):
+    def fit(gang):
+        return max(batch["mb"].max() for epoch in gang.epochs(1) for batch in epoch.batches(100_000))
+
+    cluster = make_cluster(nodes=1, slots=1, memory="16MB")
+    monkeypatch.setenv("DRUMLINE_DIR", str(cluster.dir))
+    monkeypatch.setattr("drumline.training.api.PRELOADED", ())
+    with dl.connect():
+        rows = dl.range(20_000_000, blocks=40).map_batches(lambda frame: frame.with_columns(mb=whole_mb()))
+        trained = dl.train(fit, rows, workers=2, min_workers=1, shuffle="blocks")
+    assert max(trained.values) <= 16 + BOUND_MB

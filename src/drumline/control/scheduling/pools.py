@@ -340,7 +340,7 @@ class Pools:
         for machine in (machine for machine in machines if self._suits(pool, machine)):
             if pool.want.memory and machine.free < pool.want.slots_on(machine.info):
                 continue
-            if machine.workers_too_many(1):
+            if slots and machine.workers_too_many(1):
                 full = full or machine
             elif not self.trouble_of(machine.info.id):
                 return machine

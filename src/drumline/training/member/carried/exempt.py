@@ -17,13 +17,13 @@ _LOCKS = """_thread.lock _thread.RLock threading.Condition threading.Semaphore t
 _LOGGERS = """logging loguru structlog torch.utils.tensorboard tensorboard tensorboardX wandb mlflow comet_ml
     neptune clearml aim dvclive lightning.fabric.loggers.logger.Logger prometheus_client"""
 _PROFILERS = "_lsprof torch.profiler torch.autograd.profiler pyinstrument line_profiler viztracer"
-_PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
+PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
 # These hold nothing between two steps.
 _IDLE = """weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc threadpoolctl
     contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread
     functools.cached_property"""
 _EXEMPT = frozenset(
-    f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROFILERS} {_PROGRESS_BARS} {_IDLE}".split()
+    f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROFILERS} {PROGRESS_BARS} {_IDLE}".split()
 )
 # These never change, so set-up makes them again. One that the loop made would be lost.
 _CONSTANT = frozenset(
@@ -50,7 +50,7 @@ def is_unwritten_database(obj: Any) -> bool:
 
 
 def is_progress_bar(obj: object) -> bool:
-    return not _names_of(type(obj)).isdisjoint(_PROGRESS_BARS.split())  # type: ignore[arg-type]
+    return not _names_of(type(obj)).isdisjoint(PROGRESS_BARS.split())  # type: ignore[arg-type]
 
 
 def is_constant(obj: object) -> bool:

@@ -19,7 +19,7 @@ from drumline.training.member.carried import arrays, buffers
 from drumline.training.member.carried.bytecode import branches_in
 from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.digests import MOST_NAMED_ENTRIES, array_digest
-from drumline.training.member.carried.exempt import is_progress_bar
+from drumline.training.member.carried.exempt import PROGRESS_BARS, is_progress_bar
 from drumline.training.member.carried.kinds import Kind, are_plain, contents, kind_of
 from drumline.training.member.carried.walk import Found, Path, walk
 from drumline.training.member.determinism.generators import generator_states
@@ -40,6 +40,7 @@ class WholeState:
         self._tracker = tracker
         # To walk or join these sets would copy the warm parent's pages.
         own = {name.partition(".")[0] for name in record.after_libraries()}
+        own.update(PROGRESS_BARS.split())  # Like their bars, they hold nothing that a copy needs.
         self._known_packages = own, record.library_packages, sys.stdlib_module_names
         self._obstacle: str | None = None
 
