@@ -1,6 +1,6 @@
 # A node can pass its memory bound
 
-**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are six causes. Figures are in MiB, from single runs that sampled each process.
+**Found by** the project's benchmark of awkward inputs, and by the random fault runs' seeds 91000 and 91010. There are seven causes. Figures are in MiB, from single runs that sampled each process.
 
 ## A lent slot holds two workers: mended
 
@@ -35,7 +35,41 @@ Each rank without a slot now takes 75 out of the store before it starts: pinned 
 | The warm parent looks for libraries' generators, and a rank only in the modules whose dict has another version | 5.8 |
 | A supervisor does not start the watch on imports | 2 |
 
-Four ranks and a relay fell from 307 to 276, and the checker's peak in four runs of that seed was 286 to 298, of 316. It has no tolerance now. Two executors add about 66 if they run while those ranks are at their full size. That rest is open. Admitting only three ranks there would close it, but the gang would then wait where it now trains.
+Four ranks and a relay fell from 307 to 276, and the checker's peak in four runs of that seed was 286 to 298, of 316. It has no tolerance now.
+
+## Executors beside ranks that share slots: mended where any node has room
+
+CI then saw 348 in that seed. The ranks had filled the node's memory, and still lent both of its slots. Sampled every 80 ms, the node held 303 to 309 of 316 with no executor at all:
+
+| Processes | Each one's share of the pages it uses |
+|---|---|
+| Four ranks | 46 each, and 7 for each one's supervisor |
+| The node, its warm parent and its warden | 31, 24 and 9 |
+| A relay, and the store | 24, and up to 8 |
+| Two executors, while rows are made again | 30 to 45 each |
+
+No idle executor or spare process was there. On a quiet host the rows were made before the ranks had grown. With two runs on two cores they overlapped, and one of those failed.
+
+The count that admits ranks, two for each slot and one for each 100 of the store, now covers batch workers too. The controller grants no lease beyond it, and ends those beyond it when it places a gang.
+So the node with four ranks runs no executor, and the one with three runs one. A store that can pay for its extra ranks lends as before.
+
+| Change | Gain alone |
+|---|---|
+| That rule | No executor beside four ranks, and 25 to 30 less beside three |
+| A crowded gang has the warm parent load the public modules. On a small store it loads nothing ahead, so each rank had imported them for `dl.Gang` | 4.4 for each rank, and 3 more once |
+| `WholeState` no longer reads every module's name | 1.6 for each rank, by its page faults |
+| Supervisors import `shutil` and `tempfile` on first use | 0.6 for each rank |
+| Taken back: the node trims its heap while it is crowded, and a rank after set-up | None: 280 to 289, against 281 to 285 |
+| Not built: filling the holes in the parent's pools before a fork | They hold only 0.3 |
+
+| The fullest node, of 316 | Before | After |
+|---|---|---|
+| On a host with a load of up to 41 | 303, 304, 305, 305, 308, 309 | 281, 281, 282, 283, 285 |
+| Two runs on two busy cores, or three on four | 308, and 330 by the checker | 265, 266, 267, 268, 269 |
+
+**Open.** A pool with no lease may take one on a full node if no other has room, or the gang would never get its rows. Two ranks and an executor on a lone slot with a store of 16 took 215 of 166. Only refusing such gangs would close that, and 0.7.0 runs them.
+
+**Tests.** `tests/control/test_fitting.py`, and an expected failure in `test_taken_room.py`.
 
 ## A function's first frame: open for one call
 
@@ -43,7 +77,10 @@ A node of one slot held 179 beside its store while a function made 1,000 rows of
 
 Any size in bytes only moves the growth at which the bound is passed. A first frame of one row (6e3550fe) peaked at 147 to 159 on a busy host, and [gave wrong answers](first-frame-of-one-row.md), so it was taken back. The manual promises a function 8 KiB, and nothing can know what it will make of those.
 
-Of 189 for a thousand rows of each, the function's own call reached about 160, and the shuffle of its result the rest. A result that is over 32 larger than its input now takes room out of the store, and the executor's later tasks of that stage take it before they call. Only the first call is left. Room for a guessed size before every first call would spill the stores of jobs that need none.
+Of 189 for a thousand rows of each, the function's own call reached about 160, and the shuffle of its result the rest. A result that is over 32 larger than its input now takes room out of the store, and the executor's later tasks of that stage take it before they call. Only the first call is left. Room for a guessed size before every first call would spill the stores of jobs that need none, and only moves the growth again.
+
+Two rules were weighed later, and not built. The node could pause an executor that passes its limit until the store has spilled, or end it and retry with room taken. But until the call returns, a result looks like a model that the function loads,
+so either would empty the store for every such function. Nor would either help where the result is larger than the store's room: 4,000 rows of each are over 150 by themselves.
 
 ## A whole block: mended
 
