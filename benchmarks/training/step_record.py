@@ -9,7 +9,9 @@ import msgspec
 from benchmarks.harness import print_figures
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GangProgress, MemberStatus
+from drumline.runtime.session.sampler import Sampler, blocked_call
 from drumline.runtime.session.session import REPORT_INTERVAL_S
+from drumline.training.driver.run_clock import RunClock
 from drumline.training.driver.step_times import StepTimesRecord
 from drumline.training.member.reporter import INTERVAL_S
 from drumline.training.messages import MemberProgress, Sender
@@ -23,7 +25,9 @@ def main() -> None:
     ranks = range(parser.parse_args().ranks)
     progress = GangProgress("r1", members=[MemberStatus(r, f"n{r // RANKS_PER_NODE}") for r in ranks])
     record, history, step = StepTimesRecord(progress), MetricHistory(), 0
-    spent = dict.fromkeys(("reports", "summary", "encoding", "controller"), 0.0)
+    spent = dict.fromkeys(("reports", "summary", "encoding", "controller", "timeline"), 0.0)
+    sampler, clock = Sampler(), RunClock(progress)
+    clock.begin_generation()
 
     def timed(name, function, *arguments, **options):
         began = time.thread_time()
@@ -40,8 +44,12 @@ def main() -> None:
                 for rank, work_s in enumerate(works_s)
             ]
             timed("reports", list, map(record.add, reports))
+            timed("timeline", list, map(clock.add, reports))
         timed("summary", record.summarise, history)
         for _ in range(round(1 / REPORT_INTERVAL_S)):
+            with sampler.blocking():
+                blocked_call.get().revise = clock.revise
+                timed("timeline", sampler.sample)
             sent = timed("encoding", msgspec.msgpack.encode, progress)
             timed("controller", msgspec.msgpack.decode, sent, type=GangProgress)
     assert abs(progress.overall.total_s - 0.01) < 1e-9

@@ -15,6 +15,7 @@ from drumline.cli import (
     hosts,
     jobs,
     profile,
+    report,
     runs,
     slurm,
     status,
@@ -49,7 +50,7 @@ def _common_options(
 
 for _command in (
     *(demo.demo, cluster.up, cluster.down, status.status, dashboard.dashboard, profile.profile),
-    *(jobs.submit, jobs.jobs, jobs.logs, jobs.cancel, jobs.events, runs.runs, runs.metrics),
+    *(jobs.submit, jobs.jobs, jobs.logs, report.report, jobs.cancel, jobs.events, runs.runs, runs.metrics),
     *(
         hosts.controller,
         hosts.node,

@@ -171,13 +171,13 @@ def _show_stages(jobs: Sequence[JobStatus]) -> None:
     rows = [
         (
             *(job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}", f"{stage.rows:,}", stage.redone_tasks),
-            *(stage.running, duration(stage.seconds)),
+            *(stage.running, duration(stage.seconds), stage.line),
         )
         for job in jobs
         for stage in job.stages
     ]
     if rows:
-        print_table(["job", "stage", "tasks", "rows", "redone", "running", "time"], rows, "Stages")
+        print_table(["job", "stage", "tasks", "rows", "redone", "running", "time", "line"], rows, "Stages")
 
 
 def _show_tasks(jobs: Sequence[JobStatus]) -> None:

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from drumline.dashboard import metrics
+from drumline.dashboard.report import make_report
 from drumline.errors import Error
 from drumline.protocol.metric_history import for_json
 from drumline.protocol.status_messages import GetEvents, GetMetrics, GetStatus, GetTraceback
@@ -70,6 +71,10 @@ def make_app(
         ]
         return {"reported": reported, "spans": history.mean_steps()}
 
+    async def report(request: web.Request) -> web.Response:
+        found = await make_report(ask, request.match_info["id"], request.query.get("against"))
+        return web.Response(body=msgspec.json.encode(found), content_type="application/json")
+
     async def prometheus(_: web.Request) -> web.Response:
         body = metrics.render(await ask(GetStatus()))
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -85,6 +90,7 @@ def make_app(
     app.router.add_get("/api/runs/{id}/metrics", as_json(curves))
     app.router.add_get("/api/tracebacks/{id}", as_json(lambda id: ask(GetTraceback(id))))
     app.router.add_get("/api/jobs/{id}/log", as_json(read_log))
+    app.router.add_get("/api/jobs/{id}/report", report)
     app.router.add_get("/metrics", prometheus)
     app.router.add_static("/static", STATIC)
     return app

@@ -505,7 +505,7 @@ class Dataset:
         )
 
     def explain(self) -> str:
-        """The stages that would run, after optimisation."""
+        """The stages that would run, after optimisation. After a run, also each stage's rows and time."""
         return engine.explain(self.plan)
 
 

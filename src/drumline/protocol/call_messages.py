@@ -53,6 +53,7 @@ class NoteCall(Request[None], id=201):
     note: bytes
     pins: bool | None = None  # Whether, from now on, the attempt does what no later one could take over.
     exit_means: ExitMeaning | None = None
+    step: str = ""  # That it is about, for the job's timeline.
 
 
 class ListCalls(Request[list[LoggedCall]], id=202):

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.timeline import SessionTimeline, Timeline
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import Request
 
@@ -33,6 +34,7 @@ class StageProgress(Struct):
     ended: bool = False  # Its query has, perhaps without needing every task.
     running: int = 0  # Executors that are at work on it.
     oldest: list[RunningTask] = []  # A cancelled job keeps those that it had.
+    line: str = ""  # Of the program, that waited for it.
 
 
 class StepTimes(Struct, frozen=True, gc=False):
@@ -108,6 +110,7 @@ class Progress(Struct):
     waiting_for: str | None = None
     stages: list[StageProgress] = []
     gangs: list[GangProgress] = []
+    measured: SessionTimeline | None = None
 
 
 class ReportProgress(Request[None], id=401):
@@ -263,3 +266,14 @@ class GetTraceback(Request[str], id=406):
     """The whole error that ended a run or job, or where a cancelled job stood. "" if none is kept."""
 
     id: str
+
+
+class JobTimeline(Struct):
+    id: str
+    name: str
+    started_at: float
+    timeline: Timeline
+
+
+class GetTimeline(Request[JobTimeline], id=407):
+    job: str  # Its id, or else its key.

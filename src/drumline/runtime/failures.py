@@ -12,10 +12,11 @@ import drumline
 from drumline.errors import Error, TaskError
 from drumline.protocol.error_text import headline
 from drumline.rpc.failure import Failure
+from drumline.system.garbage import current_frames
 
 MAX_SUMMARY_CHARACTERS = 200
-_PACKAGE = os.path.dirname(drumline.__file__) + os.sep
-_PLUMBING = (_PACKAGE, "<frozen importlib.")
+PACKAGE = os.path.dirname(drumline.__file__) + os.sep
+_PLUMBING = (PACKAGE, "<frozen importlib.")
 _OF_THE_MACHINE = {
     *(errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE),
     *(errno.EIO, errno.EROFS, errno.ESTALE),
@@ -89,7 +90,7 @@ def _hide_plumbing(report: traceback.TracebackException) -> None:
 def _print_uncaught(error: Error | KeyboardInterrupt) -> None:
     """Show where the program called Drumline, and the error, without what lies beneath the call."""
     frames = traceback.extract_tb(error.__traceback__)
-    own = [frame.filename.startswith(_PACKAGE) for frame in frames]
+    own = [frame.filename.startswith(PACKAGE) for frame in frames]
     shown = traceback.StackSummary.from_list(frames[: own.index(True)] if True in own else frames)
     heading = ["Traceback (most recent call last):\n"] if shown else []
     sys.stderr.write("".join([*heading, *shown.format(), *traceback.format_exception_only(error)]))
@@ -113,7 +114,7 @@ def fatal_error() -> BaseException | None:
 
 
 def outermost_frame() -> FrameType | None:
-    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    frame = current_frames().get(threading.main_thread().ident or 0)
     while frame and frame.f_back:
         frame = frame.f_back
     return frame

@@ -2,8 +2,10 @@
 
 import contextlib
 import gc
+import sys
 import time
 from collections.abc import Iterator
+from types import FrameType
 
 MANY = 10_000  # Fewer are left young, or a program of small queries would never collect its garbage.
 LONGEST_SEARCH_S = 0.05
@@ -22,6 +24,17 @@ def making_lasting_objects() -> Iterator[None]:
         if gc.get_count()[0] > MANY:
             gc.freeze()
             gc.unfreeze()  # All are now in the oldest generation, so the work is not merely put off.
+        gc.enable()
+
+
+def current_frames() -> dict[int, FrameType]:
+    """Each thread's. Before Python 3.11.9, a search for cycles within that call can deadlock (gh-106883)."""
+    if sys.version_info >= (3, 11, 9) or not gc.isenabled():
+        return sys._current_frames()
+    gc.disable()
+    try:
+        return sys._current_frames()
+    finally:
         gc.enable()
 
 

@@ -10,7 +10,7 @@ from drumline.training.driver.run_state import TrainCall, TrainSpec
 async def coordinate(session: Session, call: TrainCall, spec: TrainSpec) -> FinishedRun:
     async def wait_for_backup() -> None:
         if spec.name:
-            with session.waiting_for("the backup to hold the last checkpoint"):
+            with session.waiting_for("the backup to hold the last checkpoint", "checkpoints"):
                 await session.leader.call(AwaitBackup(session.caller.job, call.index))
 
     try:

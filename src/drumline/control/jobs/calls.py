@@ -13,6 +13,7 @@ class CallNotes:
     def __init__(self, outbox: Outbox, jobs: Jobs, runs: Runs, records: list[CallRecord]) -> None:
         self._outbox, self._jobs, self._runs = outbox, jobs, runs
         self.on_note: Callable[[], None] = lambda: None
+        self.on_step: Callable[[str, str], None] = lambda job, step: None
         self._by_job: dict[str, dict[int, CallRecord]] = {}
         for record in records:
             self._by_job.setdefault(record.job, {})[record.index] = record
@@ -27,6 +28,8 @@ class CallNotes:
             self._outbox.save(job)
         self._keep(job.id, request.index, request.note)
         self.on_note()
+        if request.step:
+            self.on_step(job.id, request.step)
 
     def _keep(self, job: str, index: int, note: bytes) -> None:
         record = CallRecord(f"{job}-{index}", job, index, note)

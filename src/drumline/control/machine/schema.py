@@ -13,6 +13,7 @@ from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.needs import Need
 from drumline.protocol.status_messages import GangProgress, StageProgress
+from drumline.protocol.timeline import SessionTimeline, Timeline
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
 
 FORMAT_VERSION = 1
@@ -308,6 +309,17 @@ class StagesRecord(Record):
 
     folder = "stages"
     stages: list[StageProgress]
+
+
+class TimelineRecord(Record):
+    """Of the job with this id."""
+
+    folder = "timeline"
+    closed: Timeline
+    session: SessionTimeline | None = None  # What follows that.
+    step: str = ""  # The last that has begun.
+    is_placed: bool = False
+    fault: str = ""  # Why it is not.
 
 
 R = TypeVar("R", bound=Record)

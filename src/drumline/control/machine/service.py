@@ -112,6 +112,7 @@ class ProgramService:
             status.GetEvents: answering(lambda request: state.events.after(request.after)),
             status.GetMetrics: answering(board.metrics),
             status.RecordMetrics: answering(board.record_metrics),
+            status.GetTimeline: answering(board.timeline),
             status.GetTraceback: answering(board.traceback),
             ReadLog: answering(state.logs.read),
         }

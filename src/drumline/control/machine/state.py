@@ -7,6 +7,7 @@ from drumline.control.jobs.jobs import Jobs
 from drumline.control.jobs.kept_logs import KeptLogs
 from drumline.control.jobs.keys import Keys
 from drumline.control.jobs.series import Series
+from drumline.control.jobs.timelines import TURNS, Timelines
 from drumline.control.machine import schema
 from drumline.control.machine.history import EventLog
 from drumline.control.machine.outbox import Outbox
@@ -48,6 +49,7 @@ class ClusterState:
         self.series = Series(jobs, self.keys)
         jobs.on_new_key = self.keys.check_new
         self.archive = Archive(outbox, stored, wall_clock)
+        self.timelines, events.on_add = Timelines(outbox, stored, wall_clock), self._on_event
         self.logs = KeptLogs(outbox, schema.load(stored, schema.OutputRecord))
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)
@@ -57,6 +59,7 @@ class ClusterState:
         copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
         self.calls.on_note = nodes.note_deed
+        self.calls.on_step = self.timelines.note_step
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
         jobs.on_retry = self._prepare_retry
@@ -76,6 +79,10 @@ class ClusterState:
         cluster.term_ids = dict(sorted((cluster.term_ids | {term: self.term_id}).items())[-TERM_IDS_KEPT:])
         self.outbox.save(cluster)
         return term
+
+    def _on_event(self, event: schema.EventRecord) -> None:
+        if event.kind in TURNS and (job := self.jobs.all.get(event.subject)):
+            self.timelines.note_event(job.record, event.kind, event.text)
 
     def _prepare_retry(self, job: str) -> None:
         self.runs.prepare_retry(job, self.calls.indices(job))
@@ -100,3 +107,4 @@ class ClusterState:
         self.calls.forget(job.id)
         self.runs.forget_job(job.id)
         self.logs.forget(job.id)
+        self.timelines.forget(job.id)

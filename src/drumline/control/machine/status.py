@@ -11,6 +11,7 @@ from drumline.control.nodes.membership import NODES_NAMED
 from drumline.control.runs.generations import GangRun
 from drumline.control.scheduling.demand import Demand
 from drumline.control.scheduling.step_model import Candidate
+from drumline.errors import Error
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
@@ -18,8 +19,10 @@ from drumline.protocol.status_messages import (
     GangState,
     GangStatus,
     GetMetrics,
+    GetTimeline,
     GetTraceback,
     JobStatus,
+    JobTimeline,
     MemberStatus,
     NodeStatus,
     RecordMetrics,
@@ -43,7 +46,7 @@ class StatusBoard:
     def __init__(self, state: ClusterState) -> None:
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
-        self._outbox, self.demand = state.outbox, Demand(state)
+        self._outbox, self._timelines, self.demand = state.outbox, state.timelines, Demand(state)
         self.controllers: Callable[[], list[ControllerStatus]] = list
         self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
 
@@ -56,6 +59,8 @@ class StatusBoard:
         )
         job.standstill.note_report(request.progress, is_training)
         self._archive.note_stages(request.caller.job, request.progress.stages)
+        if request.progress.measured:
+            self._timelines.note_session(job.record, request.progress.measured)
         for progress in request.progress.gangs:
             gang = self._runs.all.get(progress.run)
             if gang and gang.record.job == request.caller.job:
@@ -67,6 +72,12 @@ class StatusBoard:
 
     def metrics(self, request: GetMetrics) -> MetricHistory:
         return self._archive.metrics(self._runs.get(request.run).record.id)
+
+    def timeline(self, request: GetTimeline) -> JobTimeline:
+        if not (job := self._jobs.all.get(request.job) or self._jobs.with_key(request.job)):
+            raise Error(f"there is no job with the id or key {request.job!r}: `drumline jobs` lists them")
+        record = job.record
+        return JobTimeline(record.id, record.name, record.started_at or 0, self._timelines.of(record))
 
     def traceback(self, request: GetTraceback) -> str:
         if job := self._jobs.all.get(request.id):  # Not its last run's error, which it may have handled.

@@ -1,5 +1,6 @@
 import { nodeMap, ownOf, phasesOf, plot, rankTimes, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
 import { byId, bytes, count, date, duration, html, ms, short, show, table } from "./elements.js";
+import { showReport } from "./report.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_WAIT_MS = 2000;
@@ -200,10 +201,10 @@ function showStages(job) {
   const rows = (job?.stages ?? []).map((stage, index) => [
     index, prose(stage.name), meter(stage.done, stage.tasks,
       `${stage.ended && stage.done < stage.tasks ? "ended after " : ""}${count(stage.done)} of ${count(stage.tasks)}`),
-    count(stage.rows), count(stage.redone_tasks), isOver(job) ? "" : count(stage.running), duration(stage.seconds),
+    count(stage.rows), count(stage.redone_tasks), isOver(job) ? "" : count(stage.running), duration(stage.seconds), prose(stage.line),
   ]);
   show("stages-title", job ? `Stages of ${job.id} ${job.name}` : "Stages");
-  show("stages", table(["Stage", "Tasks", "Rows", "Redone", "Running", "Time"], rows, "No dataset is being computed."));
+  show("stages", table(["Stage", "Tasks", "Rows", "Redone", "Running", "Time", "Line"], rows, "No dataset is being computed."));
 }
 
 function showTasks(job) {
@@ -261,6 +262,8 @@ async function refresh() {
       const { reported, spans } = await get(`runs/${each.run}/metrics`);
       return { gang: each, metrics: new Map(reported), spans };
     }));
+    const against = jobs.find(({ id }) => id === chosen().get("against"));
+    const report = job && await get(`jobs/${job.id}/report?against=${against?.id ?? ""}`);
     if (serial !== newestRefresh) return;
     showSummary(status);
     showGangs(gangs, gang);
@@ -268,6 +271,7 @@ async function refresh() {
     showSteps(runs[0]);
     showJobs(jobs, job);
     showFailure(gang, job);
+    showReport(report, jobs);
     showStages(job);
     showTasks(job);
     showNodes(status.nodes);
@@ -294,6 +298,11 @@ byId("node-filter").addEventListener("input", refresh);
 byId("node-order").addEventListener("input", () => {
   pages.nodes = byId("nodes").scrollTop = 0;
   refresh();
+});
+byId("against").addEventListener("input", ({ target }) => {
+  const address = chosen();
+  address.set("against", target.value);
+  location.hash = address;
 });
 addEventListener("hashchange", refresh);
 document.addEventListener("click", ({ target: { dataset } }) => {

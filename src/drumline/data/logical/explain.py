@@ -1,14 +1,28 @@
 """An optimised plan, as text."""
 
+from weakref import WeakKeyDictionary
+
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.lowered import Fence, Project, Read, function_label
 from drumline.data.logical.optimizer import optimize
 from drumline.data.logical.plan import Plan, consumers, walk
 from drumline.data.logical.window_nodes import AcrossRows, JoinAsof, Window
 from drumline.data.planner import aggregates, sizes
+from drumline.protocol.status_messages import StageProgress
+
+last_stages: WeakKeyDictionary[Plan, list[StageProgress]] = WeakKeyDictionary()  # Of each one's last query.
 
 
 def explain(plan: Plan) -> str:
+    lines = [
+        f"    {each.name}: {each.rows:,} rows, {each.done:,} of {each.tasks:,} tasks, {each.seconds:.2f} s"
+        + (f", {each.redone_tasks:,} redone" if each.redone_tasks else "")
+        for each in last_stages.get(plan, ())
+    ]
+    return "\n".join([_paragraphs(plan), *(["Its last query ran these stages:", *lines] if lines else [])])
+
+
+def _paragraphs(plan: Plan) -> str:
     """Each numbered paragraph is a run of steps that are fused into one task for each partition."""
     plan = optimize(plan)
     uses = consumers(plan)

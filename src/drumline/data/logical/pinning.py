@@ -1,6 +1,7 @@
 """Fixes a plan's inputs as they are when its query begins."""
 
-from collections.abc import Sequence
+import weakref
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from drumline.data.files.files import FileSource
@@ -13,6 +14,9 @@ from drumline.data.sources.source import Source
 from drumline.errors import ResumeError
 from drumline.runtime.variables.api import dumps_function
 
+# By a copy whose files are fixed, the plan that the user gave.
+originals: weakref.WeakKeyDictionary[Plan, weakref.ref[Plan]] = weakref.WeakKeyDictionary()
+
 
 @dataclass(frozen=True)
 class Pinned:
@@ -21,6 +25,7 @@ class Pinned:
     plan: Plan
     pins: dict[Source, bytes]
     fingerprint: str
+    given: Callable[[], Plan | None] = lambda: None  # The user's plan, which it does not keep alive.
 
 
 def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
@@ -36,7 +41,8 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
         pins = [
             each.pin(windows.get(each)) if isinstance(each, FileSource) else each.pin() for each in sources
         ]
-    return Pinned(plan, dict(zip(sources, pins, strict=True)), fingerprint(plan, list(pins)))
+    by_source = dict(zip(sources, pins, strict=True))
+    return Pinned(plan, by_source, fingerprint(plan, list(pins)), originals.get(plan, weakref.ref(plan)))
 
 
 def windows_of(plan: Plan) -> dict[Source, Window]:

@@ -34,6 +34,7 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.runtime.api import ActorExit, ActorHandle, exit_of, remote
 from drumline.runtime.failures import MachineError
 from drumline.runtime.nodes.health import Trouble
+from drumline.runtime.session.sampler import Share
 from drumline.runtime.session.session import Session
 from drumline.runtime.tasks.remote import SentSetting
 from drumline.storage.object_reader import ObjectReader
@@ -120,6 +121,7 @@ class Engine:
         self._locations = ShuffleLocations(self.stores, session.caller.attempt)
         self._woken = self._ticking = False
         session.before_report.append(self._describe_running)
+        session.sampler.share_query = self._share_query
         session.on_nodes(self._on_nodes)
         self._on_nodes([], [])
         session.on_quiet.append(self._on_quiet)
@@ -129,6 +131,7 @@ class Engine:
         self.scheduler.open(work.stage)
         shown = self.session.progress.stages
         shown.append(work.progress)
+        work.progress.line = self.session.sampler.calling_line()
         if len(shown) > STAGES_SHOWN:
             shown[:-STAGES_SHOWN] = [stage for stage in shown[:-STAGES_SHOWN] if not stage.ended]
 
@@ -301,6 +304,18 @@ class Engine:
         for work in active:
             if work.calls and work.stage.unknown:
                 work.progress.seconds = now - (work.first_run_at or now)
+
+    def _share_query(self, line: str, seconds: float) -> list[Share]:
+        """Among the stages that are running: that line's own, or else those that it must be waiting for."""
+        active = [work for work in self._work.values() if work.calls]
+        active = [work for work in active if work.progress.line == line] or active
+        if active:
+            return running.shares([(work.stage, work.calls) for work in active], seconds)
+        if self._starting:
+            return [Share("query", "starting executors", seconds)]
+        if self.scheduler.executors_wanted and not self._workers:
+            return [Share("queue", "slots for its tasks", seconds)]
+        return [Share("query", "no task running", seconds)]
 
     def _has_memory(self, worker: _Worker, work: Work, indexes: list[int]) -> bool:
         need, nodes = Need(1, work.memory), self.session.nodes.values()

@@ -5,10 +5,13 @@ import itertools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from drumline.data.scheduler.stage import Stage
 from drumline.protocol.status_messages import RunningTask, StageProgress
 from drumline.runtime.leases.worker_links import WorkerLink
+from drumline.runtime.session.sampler import Share
 
 SHOWN_PER_STAGE, SHOWN_PER_JOB = 10, 50
+REMADE = "lost rows were made again"
 
 
 @dataclass(eq=False, slots=True)
@@ -36,3 +39,15 @@ def describe(
             progress.oldest.append(
                 RunningTask(call.tasks, link.node.id, link.pid, call.executor, now - call.began_at, output)
             )
+
+
+def shares(stages: Sequence[tuple[Stage, dict[Call, None]]], seconds: float) -> list[Share]:
+    """Of the job's timeline, by the number of calls. A stage's oldest stand for all."""
+    found, total = list[Share](), sum(len(calls) for _, calls in stages)
+    for stage, calls in stages:
+        tasks = [call.tasks[0] for call in itertools.islice(calls, SHOWN_PER_STAGE)]
+        own_s = seconds * len(calls) / total
+        lost = sum(stage.outputs[task] is not None and task in stage.missing for task in tasks)
+        lost_s = own_s * lost / len(tasks)
+        found += Share("query", stage.name, own_s - lost_s), Share("fault", stage.name, lost_s, REMADE)
+    return found

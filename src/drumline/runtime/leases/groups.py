@@ -52,7 +52,7 @@ async def open_run(session: Session, request: OpenRun, timeout_s: float | None) 
                     raise GangRefusedError(f"{waited}, without which {refusal}") from None
             each = Need(request.slots_per_worker, request.memory).slots_everywhere(session.nodes.values())
             want(slots := request.workers * each)
-            with session.waiting_for(f"more nodes, for a gang of {slots} slots"):
+            with session.waiting_for(f"more nodes, for a gang of {slots} slots", "queue"):
                 await asyncio.sleep(min(left_s, WANT_REPEAT_S))
 
 
@@ -99,7 +99,7 @@ async def admit(
                 blocks_job=blocks_job,
                 may_be_early=may_be_early,
             )
-            with session.waiting_for(f"{slots} slots for the gang"), BackgroundTasks() as tasks:
+            with session.waiting_for(f"{slots} slots for the gang", "queue"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)
                 either = asking, tasks.spawn(changed.wait())
                 while not changed.is_set() and blocks_job == request.blocks_job:

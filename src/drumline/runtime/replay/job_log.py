@@ -73,7 +73,8 @@ class JobLog:
         entry = Entry(next(self._indices), kind, fields | {"parts": len(starts)}, self.caller.attempt)
         for index, start in zip(_parts_of(entry), starts, strict=True):
             self._ask(NoteCall(self.caller, index, sealed[start : start + _PART_BYTES]))
-        self._ask(NoteCall(self.caller, entry.index, _MARK + pickle.dumps(entry[1:]), pins, exit_means))
+        note = _MARK + pickle.dumps(entry[1:])
+        self._ask(NoteCall(self.caller, entry.index, note, pins, exit_means, fields.get("step") or ""))
         self.entries.append(entry)
         return entry
 

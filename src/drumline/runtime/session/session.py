@@ -6,7 +6,7 @@ import os
 import secrets
 import sys
 import threading
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -15,6 +15,7 @@ from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.control_messages import CloseJob, Lend, ListNodes, OpenJob
 from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.status_messages import Progress, ReportProgress
+from drumline.protocol.timeline import Kind
 from drumline.protocol.types import Caller, Libraries
 from drumline.protocol.versions import installed_versions
 from drumline.rpc.auth import Gate
@@ -37,6 +38,7 @@ from drumline.runtime.session.collector import ObjectCollector
 from drumline.runtime.session.display import ProgressDisplay
 from drumline.runtime.session.local_store import LocalStore
 from drumline.runtime.session.own_libraries import build_on_nodes
+from drumline.runtime.session.sampler import Sampler, blocked_call
 from drumline.runtime.session.session_calls import CallInSession, answer_call
 from drumline.runtime.tasks.client import Client, worker_client
 from drumline.runtime.tasks.manager import Requester, TaskManager
@@ -73,8 +75,9 @@ class Session(ClusterLink):
             versions = {"drumline": versions["drumline"]}
         job = caller or OpenJob(secrets.token_hex(16), _program_name(), versions)
         super().__init__(key, job, worker is None, versions)
-        self.progress = Progress()
-        self.before_report: list[Callable[[], None]] = []  # These bring `progress` up to date.
+        self.sampler = Sampler()
+        self.progress = Progress(measured=None if worker else self.sampler.measured)
+        self.before_report = [self.sampler.sample]  # These bring `progress` up to date.
         self.dir: Path | None = None  # A private cluster's folder.
         self.keeps_runs = False  # That folder outlasts the program, if it has named runs.
         self.is_shared = worker is not None  # If so, a `with` block did not open it, and leaves it open.
@@ -127,7 +130,8 @@ class Session(ClusterLink):
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         """Wait for a coroutine, from a user's thread. Raises if the job is ended from outside."""
         if not self._worker:
-            return self.thread.run(work)
+            with self.sampler.blocking():
+                return self.thread.run(work)
         # The work may need the very slots that this worker holds.
         leases, wait = [self._worker.lease.id], f"thread {threading.get_ident()}"
         self.lend(leases, wait, True)
@@ -154,13 +158,16 @@ class Session(ClusterLink):
             self._loans.mark(leases, wait, is_waiting)
 
     @contextlib.contextmanager
-    def waiting_for(self, what: str) -> Iterator[None]:
-        """Meanwhile, `status` and the progress display say so."""
+    def waiting_for(self, what: str, kind: Kind = "set-up") -> Iterator[None]:
+        """Meanwhile, `status` and the progress display say so, and the job's timeline counts it as `kind`."""
+        counted = call.waits if (call := blocked_call.get()) else []
+        counted.append((kind, what))
         self._waits.append(what)
         self.progress.waiting_for = what
         try:
             yield
         finally:
+            counted.remove((kind, what))
             self._waits.remove(what)
             self.progress.waiting_for = self._waits[-1] if self._waits else None
 
@@ -212,6 +219,7 @@ class Session(ClusterLink):
         await self.workers.close()
         self.node_links.close()
         if isinstance(self._job, Caller) and not self._worker and not ended_outside:
+            self.sampler.sample()
             self.leader.notify(ReportProgress(self._job, self.progress))
             # A submitted job ends by its driver's exit code, and sends only an error that it dies of.
             if self._owns_job or (error and error is fatal_error()):

@@ -173,7 +173,7 @@ async def read_with_retries(
     saved: SavedCheckpoint
 
     def waiting() -> AbstractContextManager[None]:
-        return session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}")
+        return session.waiting_for(f"a copy of the checkpoint of step {saved.artifact.step}", "checkpoints")
 
     began, is_away = None, True  # The first try may have waited for a leader.
     async for _ in attempts_async(NODE_RETURN_S, RETRY_INTERVAL_S, waiting):

@@ -151,6 +151,7 @@ class Generation:
         except GangFailedError as error:
             self.handle(state.DriverFailed(error))
         if self.saver.has_final:
+            self._recorder.clock.end_steps(is_saving=True)
             self.handle(state.FinalSnapshotTaken())
 
     def handle(self, event: state.Event) -> None:

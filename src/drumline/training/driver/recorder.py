@@ -11,6 +11,7 @@ from drumline.protocol.metric_history import MAX_NAME_LENGTH, NAMES_KEPT, Metric
 from drumline.protocol.status_messages import GangProgress, GetMetrics, RecordMetrics
 from drumline.runtime.session.session import Session
 from drumline.training.driver.inputs import Inputs
+from drumline.training.driver.run_clock import RunClock
 from drumline.training.driver.slow_steps import SlowStepRecord
 from drumline.training.driver.step_times import StepTimesRecord
 from drumline.training.messages import MemberProgress
@@ -29,6 +30,7 @@ class Recorder:
         self.history, self.slow_steps = MetricHistory(), SlowStepRecord(progress)
         self._session, self._progress, self._inputs, self._warn = session, progress, inputs, warn
         self._speedometer, self._times = Speedometer(), StepTimesRecord(progress)
+        self.clock = RunClock(progress)
         self._ranks: dict[str, int] = {}  # Each name comes from the lowest rank that reports it.
 
     async def load(self, run: Run) -> None:
@@ -36,6 +38,11 @@ class Recorder:
         source = run.id if run.generations else run.saved and run.saved.artifact.owner
         if source:
             self.history = await self._session.leader.call(GetMetrics(source))
+        if run.state == "open" and run.generations:
+            reached = max(
+                (step for each in self.history.times.values() for step in each.steps[-1:]), default=0
+            )
+            self.clock.lose("its program was lost or retried", reached)
         if run.state == "open" and source:
             self.rewind(run.saved.artifact.step if run.saved else None)
             self.tell_leader()
@@ -50,6 +57,7 @@ class Recorder:
     def begin_generation(self) -> None:
         self._speedometer = Speedometer()
         self._times.begin_generation()
+        self.clock.begin_generation()
         progress = self._progress
         progress.rows_per_s = progress.left_s = progress.idle_s = progress.recent = None
 
@@ -57,6 +65,7 @@ class Recorder:
         """Call it with each report of every rank, from one replica of each."""
         self._times.add(report)
         self.slow_steps.add(report)
+        self.clock.add(report)
         if report.sender.rank == 0:
             rows_per_epoch = None if report.epoch else self._inputs.estimate_rows()
             self._speedometer.update(self._progress, report, rows_per_epoch)
@@ -64,6 +73,8 @@ class Recorder:
     def tick(self, is_last: bool = False) -> None:
         """Call it about once a second while a generation runs, and as it ends."""
         self.slow_steps.tick(is_last)
+        if is_last:
+            self.clock.end_steps()
         self._speedometer.notice_idling(self._progress)
         if step := self._times.summarise(self.history):
             self.tell_leader(step)

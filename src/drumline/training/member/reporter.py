@@ -33,7 +33,7 @@ class Reporter(Listener):
         after_report: Callable[[], None],
     ) -> None:
         self.rows = 0
-        self.data_s = 0.0
+        self.data_s = self._snapshot_s = 0.0
         self._state, self._take_slot_counts, self._after_report = state, take_slot_counts, after_report
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
@@ -55,7 +55,9 @@ class Reporter(Listener):
         """Its waits for other ranks do not count."""
         began, chores = time.monotonic() - self._group.waited_s, self._clock.chores
         yield
-        chores[chore] = chores.get(chore, 0) + time.monotonic() - self._group.waited_s - began
+        seconds = time.monotonic() - self._group.waited_s - began
+        chores[chore] = chores.get(chore, 0) + seconds
+        self._snapshot_s += seconds * (chore == "snapshot")
 
     def send(self) -> None:
         now, group, state, bounds = time.monotonic(), self._group, self._state, self._state.bounds
@@ -66,9 +68,9 @@ class Reporter(Listener):
         rest = group.batch, state.batch_size, self._core_waits.take_s()
         last = self._clock.take(), bounds.batches, bounds.max_steps
         metrics, (slots, useful) = self._take_metrics(), self._take_slot_counts()
-        self._link.notify(
-            MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last, slots, useful)
-        )
+        report = MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last, slots, useful)
+        report.snapshot_s, self._snapshot_s = self._snapshot_s, 0.0
+        self._link.notify(report)
         self._earlier_data_s += self.data_s
         self.rows, self.data_s, self._sent_at, self._waited_s = 0, 0.0, now, group.waited_s
         self.send_at = now + until_next_tick_s(INTERVAL_S)
