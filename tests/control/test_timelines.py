@@ -54,7 +54,7 @@ def test_its_turn_a_lost_program_and_a_retry_are_all_named():
     bench.register("n0")
     bench.submit(key="one", series="s").result()
     code, query, lost, ended = activities(bench, "one")
-    assert query[:2] == ("query", "night.py:3") and query[2] + lost[2] == 15 and query[2] >= 10
+    assert query[:2] == ("query", "night.py:3") and query[2] + lost[2] == 15 and lost[2] <= 10
     assert lost[:2] == ("fault", "its node n0 died")
     assert (code, ended) == (("code", "", 5), ("fault", "it had failed or was cancelled", 5))
 

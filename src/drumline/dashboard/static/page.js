@@ -263,7 +263,7 @@ async function refresh() {
       return { gang: each, metrics: new Map(reported), spans };
     }));
     const against = jobs.find(({ id }) => id === chosen().get("against"));
-    const report = job && await get(`jobs/${job.id}/report?against=${against?.id ?? ""}`);
+    const report = job && await get(`jobs/${job.id}/report?against=${against?.id ?? ""}`).catch(() => null); // It may just have been forgotten.
     if (serial !== newestRefresh) return;
     showSummary(status);
     showGangs(gangs, gang);
