@@ -26,7 +26,7 @@ def main() -> None:
     progress = GangProgress("r1", members=[MemberStatus(r, f"n{r // RANKS_PER_NODE}") for r in ranks])
     record, history, step = StepTimesRecord(progress), MetricHistory(), 0
     spent = dict.fromkeys(("reports", "summary", "encoding", "controller", "timeline"), 0.0)
-    sampler, clock = Sampler(), RunClock(progress)
+    sampler, clock = Sampler(__file__), RunClock(progress)
     clock.begin_generation()
 
     def timed(name, function, *arguments, **options):

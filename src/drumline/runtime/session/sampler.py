@@ -4,7 +4,6 @@ import contextlib
 import linecache
 import os
 import secrets
-import sys
 import sysconfig
 import threading
 import time
@@ -59,7 +58,7 @@ class Sampler:
     has it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, script: str) -> None:
         self.measured = SessionTimeline(secrets.token_hex(4), Timeline())
         # The engine's: what the seconds of a line's query went to.
         self.share_query: Callable[[str, float], list[Share]] = lambda _, s: [
@@ -67,9 +66,8 @@ class Sampler:
         ]
         self._calls: dict[BlockedCall, None] = {}
         self._began_at, self._cpu_s = time.monotonic(), time.process_time()
-        # It is read now, since the loop must not wait for a disk.
-        script = sys.argv[0] if sys.argv else ""
-        self._script, self._source = os.path.basename(script), linecache.getlines(script)
+        self._script = os.path.basename(script)  # It is read now, since the loop must not wait for a disk.
+        self._source = linecache.getlines(script) if script and os.path.isfile(script) else []
 
     @contextlib.contextmanager
     def blocking(self) -> Iterator[None]:

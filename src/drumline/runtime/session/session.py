@@ -75,7 +75,7 @@ class Session(ClusterLink):
             versions = {"drumline": versions["drumline"]}
         job = caller or OpenJob(secrets.token_hex(16), _program_name(), versions)
         super().__init__(key, job, worker is None, versions)
-        self.sampler = Sampler()
+        self.sampler = Sampler(sys.argv[0] if sys.argv and not worker else "")
         self.progress = Progress(measured=None if worker else self.sampler.measured)
         self.before_report = [self.sampler.sample]  # These bring `progress` up to date.
         self.dir: Path | None = None  # A private cluster's folder.
