@@ -244,6 +244,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A run's history](run-history.md)
 - [Where steps go](step-times.md)
 - [Where a job's time went](job-timeline.md)
+- [Saying that a night will be late](late-nights.md)
 - [The cause of a slow step](slow-steps.md)
 - [Seeing why a job is slow or hung](seeing-a-stall.md)
 

@@ -11,6 +11,7 @@ from drumline.control.machine.effects import (
     Disconnected,
     Notify,
     Order,
+    Post,
     Received,
     Refuse,
     Reply,
@@ -107,6 +108,7 @@ class Bench:
         self.ticks = 0
         self.disk_is_stuck = False
         self.pools, self.notices = {}, defaultdict(list)
+        self.posts = []
         self._answers, self._by_peer = {}, {}
         self._start()
         infos = (NodeInfo(f"n{i}", 0, "", "", f"h{i % (hosts or 1)}", slots, 0) for i in range(nodes))
@@ -251,6 +253,8 @@ class Bench:
             case Order(peer, order):
                 self._by_peer[peer].copies[order.artifact] = order.revision
                 return [Answered(peer, order, True)]
+            case Post():
+                self.posts.append(effect)
             case Notify(peer, Assign() as order):
                 self._by_peer[peer].leases, self._by_peer[peer].drivers = order.leases, order.drivers
             case Notify(peer, PruneArtifacts() as order):

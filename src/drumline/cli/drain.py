@@ -10,8 +10,8 @@ from typing import Annotated
 from typer import Argument, Option
 
 from drumline.cli.common import Dir, ask, connected
-from drumline.cli.jobs import seconds_in
 from drumline.cli.output import note
+from drumline.cli.watching import seconds_in
 from drumline.errors import Error
 from drumline.protocol.drain_messages import Drain
 

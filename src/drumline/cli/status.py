@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -165,6 +166,14 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
     print_table(
         ["job", "name", "state", "node", "restarts", "exit", "waiting for, or why it ended"], rows, title
     )
+    for job in jobs:
+        if job.due_at and job.state == "running":
+            ends = f", and should end at {_date(job.projected_at)}" if job.projected_at else ""
+            print(f"Job {job.id} is {'LATE: it is ' * job.is_late}due at {_date(job.due_at)}{ends}")
+
+
+def _date(time: float) -> str:
+    return f"{datetime.fromtimestamp(time):%F %T}"
 
 
 def _show_stages(jobs: Sequence[JobStatus]) -> None:

@@ -40,6 +40,7 @@ from drumline.protocol import (
 from drumline.protocol.build import BUILD, build_mismatch
 from drumline.protocol.control_messages import FindLeader, NotLeaderError, OtherLeaderError
 from drumline.protocol.neighbours import end_processes_of, is_held_up
+from drumline.protocol.notices import post
 from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
@@ -93,6 +94,7 @@ class ControllerServer:
         self._links: dict[int, Connection] = {}  # Those that have spoken in this term.
         self._machine: Controller | None = None
         self._returns, self._seekers = BackgroundTasks(), Seekers()
+        self._posts = BackgroundTasks()
         records.count_seekers = lambda: self._seekers.count(time.monotonic())
         self._unfed: deque[Input] = deque()
         self._writes: asyncio.Queue[Write | None] = asyncio.Queue()  # None ends the term.
@@ -202,6 +204,11 @@ class ControllerServer:
         if self._machine is machine:
             self._feed(effects.Disconnected(peer, may_run=patience.expired() or may_be_walled))
 
+    async def _post(self, machine: Controller, order: effects.Post) -> None:
+        problem = await post(order.url, order.notice)
+        if self._machine is machine:
+            self._feed(effects.Posted(order.job, problem))
+
     def _answered(self, peer: int, order: Request[Any], outcome: asyncio.Future[Any]) -> None:
         error = outcome.exception()
         if peer in self._links and not self._links[peer].closed:
@@ -230,7 +237,9 @@ class ControllerServer:
             if isinstance(effect, Write):
                 self._writes.put_nowait(effect)
                 continue
-            if isinstance(effect, effects.EndProcesses):
+            if isinstance(effect, effects.Post):
+                self._posts.spawn(self._post(machine, effect))
+            if isinstance(effect, effects.EndProcesses | effects.Post):
                 continue
             peer = effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
             if link := self._links.get(peer):

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from drumline.protocol.status_messages import Status, StepTimes
+from drumline.protocol.status_messages import JobStatus, Status, StepTimes
 
 # Each is a metric's name, the field that it shows, and its help. A name that ends in _total is a counter's.
 NODE_METRICS = [
@@ -27,6 +27,11 @@ STAGE_METRICS = [
     ("running_tasks", "running", "Tasks that are running."),
     ("rows", "rows", "Rows that the stage has made."),
     ("redone_tasks_total", "redone_tasks", "Tasks that ran again after a loss."),
+]
+DUE_METRICS = [
+    ("due_timestamp_seconds", "due_at", "When the job is due."),
+    ("projected_end_timestamp_seconds", "projected_at", "When it should end."),
+    ("late", "is_late", "1 if it will end after it is due."),
 ]
 GANG_METRICS = [
     ("generation", "generation", "The current generation, from 0."),
@@ -76,6 +81,29 @@ def _by_state(name: str, counts: Mapping[str, int]) -> Metric:
     )
 
 
+def _last_success(of: str, label: str, ends: Iterable[tuple[str | None, float | None]]) -> Metric:
+    last = dict(sorted((name, end) for name, end in ends if name and end))
+    name, text = f"{of}_last_success_timestamp_seconds", f"When work of that {label} last finished."
+    return _family(name, text, [label], (([each], end) for each, end in last.items()))
+
+
+def _outcomes(status: Status) -> Iterator[Metric]:
+    """These are as many as the jobs and runs that `status` lists."""
+
+    def key_of(job: JobStatus) -> list[str]:
+        return [job.id, job.name, job.key or "", job.series or ""]
+
+    labels = ["job_id", "name", "key", "series"]
+    due = [(key_of(job), job) for job in status.jobs if job.state == "running" and job.due_at]
+    yield from _of_fields("job", DUE_METRICS, labels, due)
+    failed = ((key_of(job), job.ended_at) for job in status.jobs if job.state == "failed" or job.timed_out)
+    yield _family("job_failed_timestamp_seconds", "When it failed or timed out.", labels, failed)
+    yield _last_success(
+        "series", "series", ((j.series, j.ended_at) for j in status.jobs if j.state == "finished")
+    )
+    yield _last_success("run", "name", ((g.name, g.ended_at) for g in status.gangs if g.state == "finished"))
+
+
 @dataclass
 class _Collector:
     status: Status
@@ -91,6 +119,7 @@ class _Collector:
         needed = sum(node.state == "alive" and not node.spare for node in status.nodes)
         yield _family("nodes_needed", "Live nodes that are not spare.", [], [([], needed)])
         yield from _of_fields("node", NODE_METRICS, ["node"], [([node.id], node) for node in status.nodes])
+        yield from _outcomes(status)
 
         # Only running work has series of its own, so that their number stays bounded.
         jobs = [job for job in status.jobs if job.state == "running"]

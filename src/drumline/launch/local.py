@@ -30,7 +30,7 @@ MAX_NODES = 2000
 # Importing takes most of a node's start. Fewer nodes each start by themselves, as they do on real machines.
 FEWEST_FORKED_NODES = 32
 # These name the launching program's cluster and job, and would mislead the daemons' children.
-PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE")
+PROGRAM_VARIABLES = ("DIR", "ADDRESS", "JOB", "ATTEMPT", "NODE", "NOTIFY")
 
 Spawn = Callable[..., subprocess.Popen[Any]]
 

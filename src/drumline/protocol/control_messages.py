@@ -512,6 +512,8 @@ class Submit(Request[str], id=124):
     full: list[str] = []  # The nodes that had no room for the program.
     old_secret: bytes = b""  # One for each old token, between spaces, for its key's log. It is not stored.
     abandon: list[str] = []  # Unfinished keys of its series.
+    due_at: float | None = None  # Seconds since 1970.
+    notify: str = ""  # A URL, and a secret.
 
 
 class GetLibraries(Request[Libraries | None], id=160):

@@ -177,6 +177,10 @@ class JobStatus(Struct):
     is_submitted: bool = False
     series: str | None = None
     restarts: int = 0  # Its attempts that followed a loss or a failure. Each step has an attempt too.
+    due_at: float | None = None
+    projected_at: float | None = None  # While it runs, if it is due and anything is known of its pace.
+    is_late: bool = False  # It has ended after it was due, or is going to.
+    unsent_notices: int = 0
 
 
 class GangStatus(Struct):

@@ -89,6 +89,7 @@ class Jobs:
         self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
         self.on_retry: Callable[[str], None] = lambda job: None  # It may refuse, by raising.
         self.on_new_key: Callable[[str, Program], None] = lambda key, program: None  # So may this.
+        self.on_accept: Callable[[JobRecord, Submit], None] = lambda record, request: None
         self.on_forgotten: Callable[[JobRecord], None] = lambda job: None
         self.may_start: Callable[[str], bool] = lambda job: True
         self.describe_standing: Callable[[Job], str] = lambda job: ""
@@ -177,13 +178,15 @@ class Jobs:
     def submit(self, call: RequestId, request: Submit) -> None:
         record = (self._by_key.get(request.program.artifact.owner) or self._accept(request)).record
         owner = record.key
+        self.on_accept(record, request)
         self._outbox.confirm_term()
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(owner, call, record.id))
         self._outbox.when_durable(self.place_drivers)
 
     def keep_place(self, request: Submit, ahead: list[JobRecord]) -> None:
         """For a new key whose series is stuck. Its job ends at once, as if it had been waiting."""
-        self._wait_behind(self._accept(request), ahead)
+        self.on_accept((job := self._accept(request)).record, request)
+        self._wait_behind(job, ahead)
 
     def adopt(self, record: JobRecord) -> None:
         """Take in an ended job from the backup, in place of any ended one with its id."""

@@ -6,6 +6,7 @@ from functools import partial
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.service import BackupService
 from drumline.control.jobs.stalls import Stalls
+from drumline.control.jobs.watches import Watches
 from drumline.control.machine import blame, effects, schema, staleness
 from drumline.control.machine.effects import Effect, Input, NotYet, Received, Reply, RequestId
 from drumline.control.machine.outbox import Outbox
@@ -68,7 +69,8 @@ class Controller:
         self._vouching = Vouching(state)
         state.jobs.may_start = lambda job: self._is_current or self._vouching.knows_job(job)
         self._preemption, self._draining = Preemption(state), Draining(state)
-        self.board, self._moves = StatusBoard(state), Moves(state, self._preemption)
+        self._watches = Watches(state, stored)
+        self.board, self._moves = StatusBoard(state, self._watches), Moves(state, self._preemption)
         self._stalls = Stalls(state, lambda job: self.board.waiting_for(job, self._awaited_by))
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
@@ -150,6 +152,8 @@ class Controller:
                     self._allocator.table.machines[member.info.id].asked_at = None
                     if succeeded:
                         self._state.generations.old_holders.note_obeyed(member.info.id, order.version)
+            case effects.Posted():
+                self._watches.posted(event)
             case effects.ClockSet(forward_s):
                 self._state.jobs.shift_deadlines(forward_s)
             case effects.Disconnected(peer, may_run):
@@ -322,6 +326,7 @@ class Controller:
         self._allocator.fit_adopted(waited_s=self._outbox.now - self._rebuilt_at)
         self._state.jobs.end_overdue(self._rebuilt_at, self._silent_since, self._has_actors)
         self._stalls.ask_for_stacks()
+        self._watches.review()
         self._state.generations.refuse_overdue(self._state.runs.all)
         self._moves.give_way()
         self._draining.review()

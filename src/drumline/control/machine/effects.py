@@ -5,6 +5,7 @@ from typing import Any
 from msgspec import Struct
 
 from drumline.errors import Error
+from drumline.protocol.notices import Notice
 from drumline.rpc.frames import Request
 
 
@@ -47,7 +48,12 @@ class ClockSet(Struct):
     forward_s: float
 
 
-Input = Received | Answered | Disconnected | Written | TimePassed | ClockSet
+class Posted(Struct):
+    job: str
+    problem: str | None
+
+
+Input = Received | Answered | Disconnected | Written | TimePassed | ClockSet | Posted
 
 
 class Reply(Struct):
@@ -89,7 +95,15 @@ class Write(Struct):
     changes: dict[str, bytes | None]
 
 
-Effect = Reply | Refuse | Notify | Order | HangUp | EndProcesses | Write
+class Post(Struct):
+    """Send a job's notice, and report the outcome as `Posted`."""
+
+    job: str
+    url: str
+    notice: Notice
+
+
+Effect = Reply | Refuse | Notify | Order | HangUp | EndProcesses | Write | Post
 
 
 class NotYet(Exception):

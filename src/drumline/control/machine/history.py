@@ -21,7 +21,7 @@ class EventLog:
 
     def __init__(self, outbox: Outbox, records: list[EventRecord], wall_clock: Callable[[], float]) -> None:
         self._outbox, self.wall_clock = outbox, wall_clock
-        self.on_add: Callable[[EventRecord], None] = lambda record: None
+        self.on_add: list[Callable[[EventRecord], None]] = []
         self._saves = deque(record for record in records if record.kind == CHECKPOINT_SAVED)
         self._others = deque(record for record in records if record.kind != CHECKPOINT_SAVED)
         self._serial = number_of(records[-1].id) if records else 0
@@ -36,7 +36,8 @@ class EventLog:
         self._outbox.save(record)
         while len(kept) > limit:
             self._outbox.delete(EventRecord, kept.popleft().id)
-        self.on_add(record)
+        for callback in self.on_add:
+            callback(record)
 
     def after(self, serial: int) -> list[Event]:
         records = heapq.merge(self._saves, self._others, key=lambda record: number_of(record.id))

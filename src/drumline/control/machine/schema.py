@@ -12,6 +12,7 @@ from drumline.protocol.call_messages import ExitMeaning
 from drumline.protocol.drain_messages import DrainMode
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.needs import Need
+from drumline.protocol.notices import Notice, NoticeKind
 from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.timeline import SessionTimeline, Timeline
 from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
@@ -320,6 +321,16 @@ class TimelineRecord(Record):
     step: str = ""  # The last that has begun.
     is_placed: bool = False
     fault: str = ""  # Why it is not.
+
+
+class WatchRecord(Record):
+    """Of the job with this id. It stands apart from the job's record, so that no backup has the URL."""
+
+    folder = "watch"
+    due_at: float | None = None
+    url: str = ""  # Until the job ends.
+    told: list[NoticeKind] = []  # Of its being late.
+    unsent: list[tuple[str, Notice]] = []  # Each with its URL.
 
 
 R = TypeVar("R", bound=Record)

@@ -49,7 +49,8 @@ class ClusterState:
         self.series = Series(jobs, self.keys)
         jobs.on_new_key = self.keys.check_new
         self.archive = Archive(outbox, stored, wall_clock)
-        self.timelines, events.on_add = Timelines(outbox, stored, wall_clock), self._on_event
+        self.timelines = Timelines(outbox, stored, wall_clock)
+        events.on_add.append(self._on_event)
         self.logs = KeptLogs(outbox, schema.load(stored, schema.OutputRecord))
         self.generations = Generations(outbox, events, nodes, self.allocator, copies, jobs)
         runs = schema.load(stored, schema.RunRecord)

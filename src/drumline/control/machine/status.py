@@ -4,6 +4,7 @@ from collections.abc import Callable
 from statistics import median_high, median_low
 
 from drumline.control.jobs.jobs import Job
+from drumline.control.jobs.watches import Watches
 from drumline.control.machine.history import summary_of
 from drumline.control.machine.schema import NodeRecord, RunRecord
 from drumline.control.machine.state import ClusterState
@@ -43,7 +44,8 @@ DEAD_NODES_LISTED, JOBLESS_RUNS_LISTED = 1000, 200
 class StatusBoard:
     """Builds the cluster's status from the other parts, and takes programs' progress reports."""
 
-    def __init__(self, state: ClusterState) -> None:
+    def __init__(self, state: ClusterState, watches: Watches) -> None:
+        self._watches, self._wall_clock = watches.all, state.events.wall_clock
         self._membership, self._allocator, self._copies = state.membership, state.allocator, state.copies
         self._jobs, self._runs, self._archive = state.jobs, state.runs, state.archive
         self._outbox, self._timelines, self.demand = state.outbox, state.timelines, Demand(state)
@@ -156,7 +158,9 @@ class StatusBoard:
         return None
 
     def _job(self, job: Job, obstacle: str | None) -> JobStatus:
-        record = job.record
+        record, watch = job.record, self._watches.get(job.record.id)
+        due_at = watch.record.due_at if watch else None
+        projected_at = watch.projected_at if watch and record.state == "running" else None
         return JobStatus(
             id=record.id,
             name=record.name,
@@ -179,6 +183,10 @@ class StatusBoard:
             first_attempt=record.first_attempt,
             restarts=sum(each not in record.clean_ends for each in range(len(record.attempt_nodes) - 1)),
             is_submitted=record.program is not None,
+            unsent_notices=len(watch.record.unsent) if watch else 0,
+            due_at=due_at,
+            projected_at=projected_at,
+            is_late=bool(due_at and max(projected_at or 0, record.ended_at or self._wall_clock()) > due_at),
         )
 
     def _waiting_for(self, job: Job) -> str | None:

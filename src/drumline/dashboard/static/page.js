@@ -31,6 +31,8 @@ function reported(value) {
   if (Number.isSafeInteger(value)) return count(value);
   return `${Number(short(value, 4)) === value ? "" : "≈"}${short(value, 4)}`;
 }
+const dueOf = (job) => (job.due_at ? html("span", { class: `prose ${job.is_late ? "red" : ""}` }, job.is_late ? "Late: " : "",
+  date(job.due_at), job.projected_at ? `, should end at ${date(job.projected_at)}` : "") : "");
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
@@ -92,8 +94,8 @@ function showGangs(gangs, shown) {
 }
 
 function showJobs(jobs, shown) {
-  showTable("jobs", ["Job", "State", "Started", "Took", "Why"], jobs, (job) => [
-    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.state), date(job.started_at), took(job),
+  showTable("jobs", ["Job", "State", "Started", "Took", "Due", "Why"], jobs, (job) => [
+    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.state), date(job.started_at), took(job), dueOf(job),
     prose(job.waiting_for ? `waits for ${job.waiting_for}` : job.error),
   ], "No job has run yet.");
 }

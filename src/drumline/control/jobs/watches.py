@@ -1,0 +1,148 @@
+"""Jobs' due times, and the notices that `submit --notify` asks for. See journal/late-nights.md."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+from drumline.control.jobs import forecast
+from drumline.control.machine import schema
+from drumline.control.machine.effects import Post, Posted
+from drumline.control.machine.schema import JobRecord, WatchRecord
+from drumline.control.machine.state import ClusterState
+from drumline.protocol.control_messages import Submit
+from drumline.protocol.notices import Notice, NoticeKind
+
+REVIEW_INTERVAL_S = 1.0
+# A forecast must stay late for this share of the job's time, so that a slow first step wakes nobody.
+STEADY_SHARE, LONGEST_STEADY_S = 0.01, 60.0
+POSTS_AT_ONCE, UNSENT_KEPT = 8, 10
+FIRST_PAUSE_S, LONGEST_PAUSE_S, GIVE_UP_S = 1.0, 300.0, 3600.0
+
+
+@dataclass(slots=True)
+class Watch:
+    record: WatchRecord
+    projected_at: float | None = None
+    late_since: float | None = None
+    post_after: float = 0.0
+    failing_since: float | None = None
+
+
+class Watches:
+    """Owns the watches. A notice is stored before it is posted, so a new leader posts what is left."""
+
+    def __init__(self, state: ClusterState, stored: Mapping[str, bytes]) -> None:
+        self._state, self._outbox, self._jobs, self._events = state, state.outbox, state.jobs, state.events
+        self.all = {record.id: Watch(record) for record in schema.load(stored, WatchRecord)}
+        self._posting: set[str] = set()
+        self._reviewed_at = 0.0
+        state.jobs.on_accept = self._accept
+        state.events.on_add.append(lambda event: self._tell_end(event.subject))
+
+    def review(self) -> None:
+        if self._outbox.now - self._reviewed_at < REVIEW_INTERVAL_S:
+            return
+        self._reviewed_at = self._outbox.now
+        for id, watch in list(self.all.items()):
+            self._tell_end(id)  # An earlier leader may have stored only the job's end.
+            if (job := self._jobs.running.get(id)) and watch.record.due_at:
+                self._project(watch, job.record, watch.record.due_at)
+            self._post(watch)
+            if id not in self._jobs.all and not watch.record.unsent:
+                del self.all[id]
+                self._outbox.delete(WatchRecord, id)
+
+    def posted(self, outcome: Posted) -> None:
+        self._posting.remove(outcome.job)
+        watch, now = self.all[outcome.job], self._outbox.now
+        if outcome.problem:
+            about = f"{watch.record.unsent[0][1].event}: {outcome.problem}"
+            if watch.failing_since is None:
+                watch.failing_since = now
+                self._events.add("notice failed", outcome.job, f"{about}. It is tried again for an hour")
+            if (failing_s := now - watch.failing_since) < GIVE_UP_S:
+                watch.post_after = now + min(max(failing_s, FIRST_PAUSE_S), LONGEST_PAUSE_S)
+                return
+            self._events.add("notice dropped", outcome.job, about)
+        del watch.record.unsent[0]
+        watch.failing_since = None
+        self._outbox.save(watch.record)
+        self._post(watch)
+
+    def _accept(self, job: JobRecord, request: Submit) -> None:
+        """A key keeps its first due time, or a retry after 06:00 would be due the next day."""
+        if job.state == "running" and (request.due_at or request.notify):
+            record = self.all.setdefault(job.id, Watch(WatchRecord(job.id))).record
+            record.due_at, record.url = record.due_at or request.due_at, request.notify or record.url
+            self._outbox.save(record)
+
+    def _project(self, watch: Watch, job: JobRecord, due_at: float) -> None:
+        now = self._events.wall_clock()
+        lefts = [self._left_s(each) for each in (*self._jobs.open_in_series(job.series, before=job), job)]
+        known = [left_s for left_s in lefts if left_s is not None]
+        watch.projected_at = now + sum(known) if known else None
+        watch.late_since = (watch.late_since or now) if now + sum(known) > due_at else None
+        steady_s = min(STEADY_SHARE * (due_at - (job.started_at or now)), LONGEST_STEADY_S)
+        kind: NoticeKind = "overdue" if now > due_at else "late"
+        is_sure = watch.late_since and (kind == "overdue" or now - watch.late_since >= steady_s)
+        if is_sure and kind not in watch.record.told:
+            watch.record.told.append(kind)
+            text = f"{'was' if now > due_at else 'is'} due at {_clock(due_at)}, and "
+            text += f"should end at {_clock(watch.projected_at)}" if watch.projected_at else "still runs"
+            self._events.add(f"job {kind}", job.id, f"it {text}")
+            self._tell(watch, job, kind, text)
+
+    def _left_s(self, job: JobRecord) -> float | None:
+        """The usual job is the last that finished in its series, or else of its script."""
+        state, others = self._state, (each.record for each in self._jobs.all.values())
+        alike = (r for r in others if r.series == job.series and (job.series or r.name == job.name))
+        finished = (each for each in alike if each.state == "finished" and each.exit_code == 0)
+        usual = max(finished, key=lambda each: each.ended_at or 0, default=None)
+        runs = (gang.record for gang in state.runs.of_job(job.id))
+        gangs = [state.archive.progress(run.id) for run in runs if run.state == "open" and not run.is_group]
+        work_s = forecast.left_of_work(state.archive.stages(job.id), gangs)
+        usual_timeline = state.timelines.of(usual) if usual else None
+        return forecast.left_of_job(state.timelines.of(job), usual_timeline, work_s)
+
+    def _tell_end(self, id: str) -> None:
+        watch, job = self.all.get(id), self._jobs.all.get(id)
+        if not (watch and job and watch.record.url) or (state := job.record.state) == "running":
+            return
+        kind: NoticeKind = "failed" if state == "ended" or job.record.timed_out else state
+        text = "was cancelled" if kind == "cancelled" else f"has {kind}"
+        watch.projected_at = None
+        self._tell(watch, job.record, kind, f"{text}: {job.record.error}" if job.record.error else text)
+
+    def _tell(self, watch: Watch, job: JobRecord, kind: NoticeKind, text: str) -> None:
+        record = watch.record
+        if record.url:
+            notice = Notice(
+                event=kind,
+                text=f"Job {job.id} ({job.user_key or job.name}) {text}",
+                time=self._events.wall_clock(),
+                job=job.id,
+                name=job.name,
+                key=job.user_key,
+                series=job.series or None,
+                due_at=record.due_at,
+                projected_at=watch.projected_at,
+                exit_code=job.exit_code,
+            )
+            record.unsent.append((record.url, notice))
+            del record.unsent[1 : 1 - UNSENT_KEPT]  # The first may be on its way.
+        if job.state != "running":
+            record.url = ""
+        self._outbox.save(record)
+        self._post(watch)
+
+    def _post(self, watch: Watch) -> None:
+        id, outbox = watch.record.id, self._outbox
+        is_free = id not in self._posting and len(self._posting) < POSTS_AT_ONCE
+        if watch.record.unsent and is_free and outbox.now >= watch.post_after:
+            self._posting.add(id)
+            effect = Post(id, *watch.record.unsent[0])
+            outbox.when_durable(lambda: outbox.at_once(effect))
+
+
+def _clock(time: float) -> str:
+    return f"{datetime.fromtimestamp(time, UTC).astimezone():%F %T %Z}"
