@@ -1,6 +1,10 @@
 """Steps on a night with no fault. They behave alike when submitted and under `python`."""
 
+import os
+
 import pytest
+
+from tests.support.waiting import wait_for
 
 
 def test_steps_get_results_by_name_and_can_stop_the_job(night, run):
@@ -94,6 +98,31 @@ def test_steps_share_no_memory_and_are_told_so(night, run):
     assert night.text() == "[[], ['top'], 'top', []]"
     assert "step 'check' has changed problems, rng, settings.SEEN." in night.output
     assert "'publish' has changed" not in night.output
+
+
+def test_a_temporary_folder_lasts_for_its_steps_stored_call_and_goes_with_the_job(night, run):
+    night.write("""
+        import tempfile
+
+        def staged():
+            tally("folders", tempfile.gettempdir() + " ")
+            return dl.read_parquet(shutil.copy("table/old.parquet", tempfile.gettempdir()))
+
+        @dl.step
+        def look():
+            staged().count()
+
+        @dl.step
+        def rows():
+            assert not os.path.exists(Path("folders").read_text().strip())
+            return dl.later(staged().materialize)
+
+        @dl.step
+        def write(rows):
+            return dl.later(dl.concat([rows, staged()]).write_parquet, "out")
+    """)
+    assert run() == 0 and night.ids("out") == [0, 0]
+    wait_for(lambda: not any(map(os.path.exists, night.text("folders").split())), "the folders to go")
 
 
 def test_a_module_that_a_step_imports_late_has_the_programs_values(night, run):

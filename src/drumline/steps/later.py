@@ -56,6 +56,10 @@ def begin_step() -> None:
     _unreturned = []
 
 
+def has_calls() -> bool:
+    return bool(_unreturned)
+
+
 def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     """For a step to return, alone or in a dict: a call that is stored, and then made exactly once.
 

@@ -107,7 +107,7 @@ def _run_one(work: _Work, position: int, folder: Path) -> None:
     sys.argv, program.is_over, name = work.argv, True, work.names[position]
     results = {each: (folder / str(at)).read_bytes for at, each in enumerate(work.names[:position])}
     with refusing_exit(name):
-        result = later.make_now(call_step(name, load_step(work.steps, name), results), name)
+        result = later.make_now(call_step(name, load_step(work.steps, name), results, folder), name)
     if isinstance(result, Stop):
         (folder / "stop").write_text(str(result.code))
     (folder / str(position)).write_bytes(store_result(result, name))

@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from importlib.machinery import SourceFileLoader
+from pathlib import Path
 from types import MappingProxyType, ModuleType
 from typing import Any
 
@@ -96,8 +97,8 @@ def store_result(result: object, name: str) -> bytes:
         return stored.store_value(result, f"the result of step {name!r}")
 
 
-def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]]) -> Any:
-    """Returns what its function does. `results` reads each earlier step's."""
+def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]], scratch: Path) -> Any:
+    """Returns what its function does. `results` reads each earlier step's. `scratch` goes with the job."""
     names = results if ALL_RESULTS in step.takes else step.takes
     done = {each: stored.load_value(results[each]()) for each in names}
     arguments = {each: MappingProxyType(done) if each == ALL_RESULTS else done[each] for each in step.takes}
@@ -105,19 +106,20 @@ def call_step(name: str, step: Step, results: Mapping[str, Callable[[], bytes]])
     def tell(changed: list[str]) -> None:
         say(f"step {name!r} has changed {', '.join(changed)}. Later steps see only what it returns")
 
-    _use_empty_temporary_folder()
+    remove_folder = _use_empty_temporary_folder(scratch)
     later.begin_step()
     with telling_changes(step.fn, tell), _refusing_effects(name if step.is_repeatable else ""):
         returned = step.fn(**arguments)
     withholding.repeat_refusal()
     if any(each is not returned for each in declaring.stops):
         raise Error(f"step {name!r} has called dl.stop, and must return that")
+    if later.has_calls():  # They may read its files, also to make lost rows again.
+        atexit.unregister(remove_folder)
     return returned
 
 
-def _use_empty_temporary_folder() -> None:
+def _use_empty_temporary_folder(scratch: Path) -> Callable[[], None]:
     """So that a step which counts on an earlier one's files there fails on the first night."""
-    scratch = os.path.dirname(os.path.dirname(sys.argv[0])) if is_submitted() else None  # The node clears it.
     folder, pid = tempfile.mkdtemp(dir=scratch, prefix="t"), os.getpid()
     tempfile.tempdir = os.environ["TMPDIR"] = folder
 
@@ -125,6 +127,8 @@ def _use_empty_temporary_folder() -> None:
     def remove() -> None:
         if os.getpid() == pid:
             shutil.rmtree(folder, ignore_errors=True)
+
+    return remove
 
 
 @contextlib.contextmanager

@@ -155,7 +155,7 @@ class _Process:
         finished: dict[str, Entry] = {key: e.result for key, e in self._progress.steps.items() if e.result}
         results = {each: partial(self._log.body, entry) for each, entry in finished.items()}
         self._log.add("begun", step=name, try_=self._try.id, pins=not step.is_repeatable, exit_means="sequel")
-        returned = call_step(name, step, results)
+        returned = call_step(name, step, results, self._script.parents[1])
         if not is_submitted():  # A fork has returned too.
             return
         if calls := later.returned_calls(returned, name):
