@@ -398,6 +398,21 @@ def test_a_module_that_catches_the_refusal_does_not_hide_it(shared_cluster, use,
     assert ["is not declared" in each for each in refusals] == [True] * 3 and assigned == "3"
 
 
+def test_nor_does_a_forked_child_that_catches_it(shared_cluster):
+    program = f"""{ATTEMPT}
+    import m, multiprocessing
+    m.load()
+    def in_a_child(*_):
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            return pool.apply(m.rate)
+    print(on_a_worker(in_a_child))
+    print(attempt(lambda: dl.train(in_a_child, workers=1).values))
+    print(on_a_worker(m.set_and_get))
+    """
+    *refusals, assigned = run(shared_cluster, program, m=CATCHING.format("RATE", "Exception"))
+    assert ["is not declared" in each for each in refusals] == [True] * 2 and assigned == "3"
+
+
 def test_one_line_declares_all_the_globals_that_a_function_assigns():
     space = {"__name__": "__main__", "token": None, "expires": 0}
     exec("def renew():\n global token, expires\n token, expires = 1, 2", space)

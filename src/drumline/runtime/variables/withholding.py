@@ -8,6 +8,8 @@ the call then fails at its end.
 import builtins
 import contextlib
 import dis
+import functools
+import mmap
 import sys
 from collections.abc import Iterator, Mapping
 from types import CodeType, FrameType, FunctionType, ModuleType
@@ -21,19 +23,29 @@ from drumline.runtime.variables.places import ABSENT, Path, put
 from drumline.runtime.variables.recording import OwnModule
 
 _READS = "LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS", "DELETE_GLOBAL"
-refusals: list[str] = []  # That the user's code has met in the present call.
+_REFUSAL_BYTES = 4096
+
+
+@functools.cache
+def _refusal() -> mmap.mmap:
+    """The first that the user's code has met in the present call. Forked children share it."""
+    return mmap.mmap(-1, _REFUSAL_BYTES)
 
 
 def refuse(message: str, frame: FrameType | None = None) -> NoReturn:
     """`frame` has made the use. A library's may only be looking at all there is."""
-    if not refusals and (frame is None or is_users(frame.f_globals.get("__name__"))):
-        refusals.append(message)
+    if not _refusal()[0] and (frame is None or is_users(frame.f_globals.get("__name__"))):
+        _refusal()[:] = message.encode()[:_REFUSAL_BYTES].ljust(_REFUSAL_BYTES, b"\0")
     raise PicklingError(message)
 
 
 def repeat_refusal() -> None:
-    if refusals:
-        raise PicklingError(refusals[0])
+    if _refusal()[0]:
+        raise PicklingError(_refusal()[:].rstrip(b"\0").decode(errors="replace"))
+
+
+def forget_refusal() -> None:
+    _refusal()[0] = 0
 
 
 class Withheld(Unsent):
@@ -118,6 +130,7 @@ def _removed(module: str) -> list[str]:
 
 def withhold(module: ModuleType, holders: Mapping[Path, Any]) -> None:
     """`holders` has the module, class or function that holds each of the places."""
+    _refusal()  # Before any fork.
     name, namespace = module.__name__, vars(module)
     swaps, texts = _swaps.setdefault(name, []), messages.setdefault(name, {})
 
