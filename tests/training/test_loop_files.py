@@ -22,6 +22,7 @@ import pytest
 import drumline as dl
 from drumline.system import seccomp
 from drumline.training.driver.file_notes import FileNotes
+from drumline.training.member.files import lost_files
 from drumline.training.member.files.judge import Judge
 from tests.support.seccomp import WITHOUT_SECCOMP
 from tests.training.programs import crash_once_saved
@@ -478,21 +479,40 @@ def test_a_run_from_the_backup_stops_at_a_marker_until_it_is_told_to_go_on(tmp_p
     assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent file may never have been there")
-def test_a_run_from_the_backup_knows_of_a_file_that_lost_steps_removed(tmp_path, monkeypatch):
+@pytest.mark.parametrize("way", ["tests", "tries", "renames", "in a folder"])
+def test_a_run_from_the_backup_stops_at_a_file_that_lost_steps_removed(tmp_path, monkeypatch, way):
     def act(gang, top):
-        if gang.step == 5 and (top / "f").exists():
-            return (top / "f").unlink() or 5
+        (top / "out" / "last").write_text("x")
+        assert not (top / "out" / "stop").exists()  # That folder has changed, but has lost nothing.
+        with contextlib.suppress(FileNotFoundError):
+            if gang.step == 5 and (way in ("tries", "renames") or file.exists()):
+                file.rename(top / "moved") if way == "renames" else file.unlink()
+                return (way == "in a folder" and file.parent.rmdir()) or 5
 
-    real_open = FileNotes.open
+    def put_back():
+        file.parent.mkdir(exist_ok=True)
+        file.touch()
+        (tmp_path / "moved").unlink(missing_ok=True)
+
+    file, real_open = tmp_path / "inbox" / "f", FileNotes.open
     monkeypatch.setattr(FileNotes, "_store", AsyncMock())
-    (tmp_path / "f").touch()
+    (tmp_path / "out").mkdir()
+    put_back()
     with pytest.raises(dl.GangFailedError):
         each_step(tmp_path, act, max_restarts=0)
     (tmp_path / "mended").touch()
     monkeypatch.setattr(FileNotes, "open", lambda notes, run, _: real_open(notes, run, True))
-    with contextlib.suppress(dl.GangFailedError):
-        assert each_step(tmp_path, act, resume=True, unchecked=[tmp_path / "mended"]) == [5]
+    with pytest.raises(dl.GangFailedError, match=r"tests \S*inbox/f, .*put back.*'lost files'"):
+        each_step(tmp_path, act, resume=True, unchecked=[tmp_path / "mended"])
+    put_back()
+    assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
+
+
+def test_where_a_folder_takes_no_note_of_a_removal_any_change_of_it_counts(tmp_path, monkeypatch):
+    absent, now = str(tmp_path / "a" / "b"), tmp_path.stat().st_ctime
+    monkeypatch.setattr(os, "getxattr", Mock(side_effect=OSError(errno.ENOTSUP, "")))
+    assert lost_files.may_have_changed(absent, now) and not lost_files.may_have_changed(absent, now + 1)
+    assert not lost_files.may_have_changed("pipe:[1]", now)
 
 
 def test_a_child_whose_paths_cannot_be_read_is_refused(monkeypatch):

@@ -18,7 +18,7 @@ from typing import Any
 from drumline.system import seccomp
 from drumline.training import file_table
 from drumline.training.file_table import Kind, Place, Shift, Status, Turn, Use, Verdict, refusal_of
-from drumline.training.member.files import path_tests
+from drumline.training.member.files import lost_files, path_tests
 from drumline.training.member.files.mailbox import Mailbox, Terms
 from drumline.training.member.files.repeated_lines import RepeatedLines
 from drumline.training.member.files.saved_files import SavedFiles
@@ -197,7 +197,7 @@ class Judge:
             return path_tests.answer(question, "", self._missing[name]) if is_there else 0
         if self._shown.has(name):
             return path_tests.answer(question, subject, self._shown.of(name, path))
-        if given and os.path.lexists(path):
+        if given:
             self._refuse_doubted(path)
         return 0
 
@@ -208,9 +208,9 @@ class Judge:
             return
         # Those folders were there before the loop.
         is_of_process = any(f"{each}/".startswith(os.path.join(path, "")) for each in terms.imports)
-        if is_of_process or name in self._of_set_up or self._ask("is_known", name):
+        if is_of_process or name in self._of_set_up:
             return
-        if os.lstat(path).st_ctime >= terms.doubted_from:
+        if lost_files.may_have_changed(path, terms.doubted_from) and not self._ask("is_known", name):
             raise _RefusedError(path_tests.refusal_of_doubted(name))
 
     def _spares(self, files: SavedFiles, call: str, uses: list[Use]) -> bool:
@@ -287,7 +287,7 @@ class Judge:
             self._memory.remove(given)
         elif not self._is_outside(path := _entry(path)):
             use = self._use("remove" if call.startswith(("unlink", "rmdir")) else "replace", path)
-            if use.size is not None and use.kind == "replace":  # It fails, which shows that it is there.
+            if (use.size is None) == (use.kind == "remove"):  # It fails, which shows whether it is there.
                 self._refuse_doubted(path)
             is_spared = self._saved_files and path in self._saved_files.spared
             if (use.size is None) == (use.kind == "replace") or use.name in self._missing or is_spared:
@@ -309,6 +309,7 @@ class Judge:
         if name in self._missing and (flags & os.O_EXCL or not flags & os.O_CREAT):
             raise _RefusedError(refusal_of("read", name))
         if not (is_there or flags & os.O_CREAT):
+            self._refuse_doubted(path)
             return
         is_whole = bool(flags & (os.O_TRUNC | os.O_EXCL))
         if mode != os.O_WRONLY and not is_whole:
@@ -323,6 +324,7 @@ class Judge:
     def _moving(self, source: str, target: str, stays: bool) -> Iterator[Use]:
         """The new name counts as written whole only if the old one was, in this step."""
         if not os.path.lexists(source):
+            self._refuse_doubted(source)
             return
         name = self._terms.name_of(source)
         is_fresh = self._is_outside(source) or self._own.get(name) == self._mailbox.place
@@ -392,6 +394,8 @@ class Judge:
         if not (is_plain_change and name in self._own and (is_fresh or not self._own[name])):
             self._verdict_on(use)
         if use.kind == "remove":
+            if name not in self._own and use.size is not None:
+                lost_files.note_removal(self._terms.path_of(name))
             self._own.pop(name, None)
         elif not (is_fresh and is_plain_change):
             self._own[name] = place if use.kind == "replace" else None

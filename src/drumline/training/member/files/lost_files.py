@@ -1,12 +1,16 @@
 """Before a restart's set-up: makes the names in the loop's folders what they were at the checkpoint."""
 
 import contextlib
+import errno
 import itertools
 import os
 import re
+import stat
+import time
 from collections.abc import Iterable
 
 _SET_ASIDE = re.compile(r"\..*\.lost(-\d+)?")
+_REMOVED_AT = "user.drumline.removed_at"  # An extended attribute of a folder.
 
 
 def set_aside(created: Iterable[tuple[str, str]]) -> None:
@@ -19,6 +23,28 @@ def set_aside(created: Iterable[tuple[str, str]]) -> None:
                     os.rename(path, source)
             elif not _holds_others_files(path):
                 os.rename(path, _free_name_for(path))
+
+
+def note_removal(path: str) -> None:
+    """On the folder itself, since the cluster's notes may be lost, and an absent file has no time."""
+    with contextlib.suppress(OSError):
+        os.setxattr(os.path.dirname(path), _REMOVED_AT, str(time.time()).encode())
+
+
+def may_have_changed(path: str, since: float) -> bool:
+    """Whether steps that ran after that time may have made, changed or removed it."""
+    if not os.path.isabs(found := path):  # A pipe or a socket.
+        return False
+    while not os.path.lexists(found):
+        found = os.path.dirname(found)
+    if (status := os.lstat(found)).st_ctime < since or found == path:
+        return status.st_ctime >= since
+    try:
+        return float(os.getxattr(found, _REMOVED_AT)) >= since
+    except OSError as error:
+        is_anothers = status.st_mode & stat.S_ISVTX and os.geteuid() not in (0, status.st_uid)
+        takes_notes = error.errno == errno.ENODATA and not is_anothers
+        return not takes_notes and os.access(found, os.W_OK)
 
 
 def _holds_others_files(path: str) -> bool:

@@ -77,7 +77,7 @@ def answer(question: seccomp.Question, subject: str, shown: Status) -> int:
 
 def refusal_of_doubted(name: str) -> str:
     return (
-        f"the training loop tests {name}, which lost steps may have made or changed. The run has "
-        "come from the backup, which has no notes of those. Remove the files that they made, and resume with "
-        f"{LOST_FILES!r} in changed=[...]. The checkpoint is kept"
+        f"the training loop tests {name}, which lost steps may have made, changed or removed. The run has "
+        "come from the backup, which has no notes of those. Remove the files that they made, put back those "
+        f"that they removed, and resume with {LOST_FILES!r} in changed=[...]. The checkpoint is kept"
     )
