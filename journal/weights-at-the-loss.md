@@ -36,6 +36,8 @@ Under Lightning and `weigh_by_rows`, nobody calls `average_gradients`, so `weigh
 | Rescale each mean of the graph to all ranks' elements | A loop over rows has a mean for each row, and pooling those across ranks would spoil a right loss |
 | **Read the divisors from the graph, use them if the whole loss has one, and otherwise refuse** | Sixteen ways of writing a loss are within 1e-5 of one process. `mean_by` states the rest |
 
+That choice was [withdrawn](stated-weights.md), since it let a loss's form decide a result. It was commits a0aaf4d7 to 5cf67950.
+
 The graph is only read, just before the backward pass, since it drops its divisors as it runs. The ranks compare theirs in one small `all_gather` a step. A mean by rows keeps its bits.
 With a tiny model on two ranks, the median step was 1.32 to 1.46 ms against 0.88 to 1.04, in three alternating runs at a load of about 50 on 32 cores. `mean_by` takes the place of that call.
 

@@ -14,6 +14,4 @@
 
 **Fix.** It goes on through a reduction of one number, and through scalings and means over the first axis just inside a reduction. A rank that has rows but no term is refused unless the others' means are by rows.
 
-**Left.** The graph shows a division, but not that the divisor is a count which adds up over the ranks. Nor does it show what was done to constants.
-So the reading still decides a result from a loss's form, against the design's rule. `weights / weights.sum()` as a factor is 72% off, a clamped count 20%, and a formula between two means 8%.
-Those have tests that are expected to fail. Only a stated divisor, as with `mean_by`, is sure. To demand one of every loss would refuse all plain Lightning modules.
+**Then.** The graph shows a division, but not that the divisor is a count which adds up over the ranks. A formula between two means was still 8% off, so [the graph now only refuses](../stated-weights.md).

@@ -1,4 +1,4 @@
-"""Under Lightning and DDP's hook, a mean by class weights or tokens gives one process's gradient."""
+"""A rank counts by what is stated, or else by its rows. A loss that shows another divisor is refused."""
 
 import importlib
 from functools import partial
@@ -11,7 +11,7 @@ torch = pytest.importorskip("torch")
 losses = importlib.import_module("drumline.torch.losses")
 cross_entropy, mse_loss = torch.nn.functional.cross_entropy, torch.nn.functional.mse_loss
 CLASSES = torch.tensor([1.0, 5, 20])
-BARE = "ddp", "plain"  # Without Lightning.
+BARE = "ddp", "plain", "given"  # Without Lightning.
 
 
 def each_row(x, y):
@@ -22,39 +22,42 @@ def tokens(y):
     return y.masked_fill(y == 0, -100)
 
 
-KNOWN = {
+BY_ROWS = {
     "rows": lambda x, y, w: cross_entropy(x, y),
-    "rows by hand": lambda x, y, w: each_row(x, y).sum() / len(y),
-    "rows and a penalty": lambda x, y, w: cross_entropy(x, y) + mse_loss(x, 0 * x) + w.square().sum() / 2,
+    "by hand": lambda x, y, w: each_row(x, y).sum() / len(y),
+    "a penalty": lambda x, y, w: cross_entropy(x, y) + mse_loss(x, 0 * x) + w.square().mean() / 2,
     "a loop over rows": lambda x, y, w: torch.stack([*map(cross_entropy, x, y)]).mean(),
+    "a reciprocal": lambda x, y, w: 1 / len(y) * each_row(x, y).sum(),
+    "within a sum": lambda x, y, w: (w * y.float().mean()).sum(),
+    "averaged again": lambda x, y, w: cross_entropy(x, y).mean(),
+    "then columns": lambda x, y, w: x.square().mean(0).mean(),
+    "columns first": lambda x, y, w: x.square().mean(-1).mean(),
+    "a formula between two means": lambda x, y, w: (x.square().mean(0) + x.abs().mean(0)).mean(),
+    "weighted rows": lambda x, y, w: (each_row(x, y) * CLASSES[y]).mean(),
+    "a divisor in each row": lambda x, y, w: (each_row(x, y) / (1 + y)).mean(),
+    "equal class weights": lambda x, y, w: cross_entropy(x, y, torch.full((3,), 2.0)),
+    "mixup": lambda x, y, w: y.sum() * cross_entropy(x, y),
+    "a term on one rank": lambda x, y, w: cross_entropy(x, y) + (w.mean() if y.sum() == 1 else 0),
+    "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y),
+}
+BY_OTHERS = {
     "class weights": lambda x, y, w: cross_entropy(x, y, CLASSES) / 4,
+    "no rare class yet": lambda x, y, w: cross_entropy(x, 0 * y, CLASSES),
     "smoothed": lambda x, y, w: cross_entropy(x, y, CLASSES, label_smoothing=0.1),
-    "ignored tokens": lambda x, y, w: cross_entropy(x, tokens(y)),
+    "ignored tokens": lambda x, y, w: cross_entropy(x, tokens(y)).mean(),
     "sequences": lambda x, y, w: cross_entropy(x[..., None], tokens(y)[:, None]),
     "a mask": lambda x, y, w: -(each_row(x, y) * (y > 0)).sum() / (y > 0).sum(),
+    "a clamped count": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() / (y > 0).sum().clamp(min=1),
+    "a plain number": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() / int((y > 0).sum()),
+    "divided first": lambda x, y, w: (each_row(x, y) * (y > 0) / (y > 0).sum()).sum(),
     "a selection": lambda x, y, w: mse_loss(x[y > 0], 0 * x[y > 0].detach()),
-    "rows by a reciprocal": lambda x, y, w: 1 / len(y) * each_row(x, y).sum(),
-    "rows within a sum": lambda x, y, w: (w * y.float().mean()).sum(),
+    "a second term": lambda x, y, w: cross_entropy(x, y) + x[y > 0].square().mean(),
     "two means": lambda x, y, w: (each_row(x, y) * CLASSES[y]).mean() / CLASSES[y].mean(),
     "two heads": lambda x, y, w: torch.stack([cross_entropy(each, y, CLASSES) for each in (x, -x)]).sum(),
-    "a term that is off": lambda x, y, w: cross_entropy(x, y, CLASSES) + 0 * x.mean(),
-    "rows, averaged again": lambda x, y, w: cross_entropy(x, y).mean(),
-    "rows, then columns": lambda x, y, w: x.square().mean(0).mean(),
-    "rows, then weighted columns": lambda x, y, w: (x.square().mean(0) * CLASSES).sum() / 3,
-    "columns, then rows": lambda x, y, w: x.square().mean(-1).mean(),
-    "squeezed rows": lambda x, y, w: x[:, 0].squeeze().square().mean(),
-    "smoothed, averaged again": lambda x, y, w: cross_entropy(x, tokens(y), label_smoothing=0.1).mean(),
-    "a mask, divided first": lambda x, y, w: (each_row(x, y) * (y > 0) / (y > 0).sum()).sum(),
 }
-UNSEEN = {
-    "weights that add up to one": lambda x, y, w: (each_row(x, y) * (CLASSES[y] / CLASSES[y].sum())).sum(),
-    "a clamped count": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() / (y > 0).sum().clamp(min=1),
-    "columns of two means": lambda x, y, w: (x.square().mean(0) + x.abs().mean(0)).mean(),
-}
-UNCLEAR = {
-    "different things": lambda x, y, w: cross_entropy(x, y, CLASSES) + x.square().mean(),
-    "a number of its own": lambda x, y, w: 1 / CLASSES[y].sum() * (each_row(x, y) * CLASSES[y]).sum(),
-    "compiled or custom code": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y),
+HIDDEN = {
+    "scaled beforehand": lambda x, y, w: (each_row(x, y) * (CLASSES[y] / CLASSES[y].sum())).sum(),
+    "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y, CLASSES),
 }
 
 
@@ -62,52 +65,41 @@ def loss_of(way, ids, w):
     return way((ids[:, None] * w).sin(), ids**2 // 3 % 3, w)
 
 
-def judged(way, shares):
-    """The ranks' weights and gradients."""
-    w, ranks, gradients = torch.tensor([0.1, 0.2, 0.4], requires_grad=True), [], []
-    for ids in shares:
-        losses.read([loss := loss_of(way, ids, w)])
-        ranks.append((len(ids), losses._Pass.terms))
-        gradients += torch.autograd.grad(loss, w)
-    return losses.weights_of(ranks), gradients
+def compare(way, sizes):
+    w, shares = torch.tensor([0.1, 0.2, 0.4], requires_grad=True), torch.arange(sum(sizes)).split(sizes)
+    losses.compare([{(0, len(ids)): losses.divisors_of(loss_of(way, ids, w))} for ids in shares])
 
 
-def error_of(way, sizes):
-    ids = torch.arange(sum(sizes))
-    weights, gradients = judged(way, ids.split(sizes))
-    mean = sum(weight * each for weight, each in zip(weights, gradients, strict=True) if weight) / len(ids)
-    return (mean - judged(way, [ids])[1][0]).abs().max()
+@pytest.mark.parametrize("way", BY_ROWS)
+@pytest.mark.parametrize("sizes", [[4, 4, 4], [2, 4, 3], [1, 1, 1, 1]])
+def test_a_mean_by_rows_is_not_refused(way, sizes):
+    assert compare(BY_ROWS[way], sizes) is None
 
 
-@pytest.mark.parametrize("way", KNOWN)
-@pytest.mark.parametrize("sizes", [[4, 4, 4], [2, 4, 3], [5, 1], [1, 1, 1, 1]])
-def test_the_ranks_weights_give_one_processs_gradient(way, sizes):
-    assert error_of(KNOWN[way], sizes) < 1e-5
-    assert judged(KNOWN[way], torch.arange(sum(sizes)).split(sizes))[0] == sizes or "rows" not in way
+@pytest.mark.parametrize("way", BY_OTHERS)
+def test_a_mean_by_something_else_is_refused(way):
+    with pytest.raises(ValueError, match=r"divides by.*mean_by\(gang, loss, "):
+        compare(BY_OTHERS[way], [4, 4, 4])
 
 
-@pytest.mark.xfail(strict=True, reason="the graph does not show these divisors")
-@pytest.mark.parametrize("way", UNSEEN)
-def test_a_divisor_that_the_graph_does_not_show_counts(way):
-    assert error_of(UNSEEN[way], [2, 4, 3]) < 1e-5
-
-
-def test_a_loss_of_zero_in_place_of_an_empty_masks_mean_is_refused():
-    def way(x, y, _):
-        return cross_entropy(x, tokens(y)) if y.any() else 0 * x.sum()
-
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the graph does not show these divisors")
+@pytest.mark.parametrize("way", HIDDEN)
+def test_so_is_one_whose_divisor_is_hidden(way):
     with pytest.raises(ValueError, match="mean_by"):
-        judged(way, torch.arange(6).split([2, 4]))
+        compare(HIDDEN[way], [4, 4, 4])
 
 
-@pytest.mark.parametrize("way", UNCLEAR)
-def test_a_loss_without_one_divisor_is_refused(way):
-    with pytest.raises(ValueError, match=rf"{way}.*mean_by"):
-        judged(UNCLEAR[way], torch.arange(8).split(4))
+def test_a_checkpointed_block_does_not_run_again_for_the_check():
+    from torch.utils.checkpoint import checkpoint
 
+    calls = []
 
-def test_a_mean_by_rows_may_have_a_factor_of_its_ranks_own_as_in_mixup():
-    assert judged(lambda x, y, w: y.sum() * cross_entropy(x, y), torch.arange(7).split(4))[0] == [4, 3]
+    def block(x, y):
+        calls.append(len(y))
+        return cross_entropy(x, y) / y.sum()
+
+    compare(lambda x, y, _: checkpoint(block, x, y, use_reentrant=False), [4])
+    assert calls == [4]
 
 
 def stated(gang, x, y, w):
@@ -119,9 +111,9 @@ def stated(gang, x, y, w):
 def gap(gang, trainer, way, began_in=None):
     """How far the sum of the gradients is from one process's. Some batches have no rows or no tokens."""
     gang.adapter.tracker.began_in = began_in or gang.adapter.tracker.began_in
-    own, whole = (
-        (partial(stated, gang), partial(stated, None)) if way == "stated" else [(KNOWN | UNCLEAR)[way]] * 2
-    )
+    own = whole = (BY_ROWS | BY_OTHERS).get(way)
+    if way == "stated":
+        own, whole = partial(stated, gang), partial(stated, None)
     base = torch.nn.Module if trainer in BARE else importlib.import_module("lightning").LightningModule
 
     class Module(base):
@@ -143,12 +135,13 @@ def gap(gang, trainer, way, began_in=None):
             return torch.optim.SGD(self.parameters(), 0)
 
     module, sums = Module(), []
-    if trainer == "plain":
+    if trainer in ("plain", "given"):
         for epoch in gang.epochs(1):
             for batch in epoch.batches(2):
                 module.zero_grad()
                 module(batch).backward()
-                dl.torch.average_gradients(gang, module)
+                total = CLASSES[torch.as_tensor(batch["id"]).long() ** 2 // 3 % 3].sum()
+                dl.torch.average_gradients(gang, module, weight=total if trainer == "given" else None)
                 sums.append(module.w.grad.clone())
     elif trainer == "ddp":
         dl.torch.init_process_group(gang)
@@ -172,18 +165,24 @@ def run(trainer, way, **options):
     return dl.train(partial(gap, trainer=trainer, way=way, **options), dl.range(13), workers=3, shuffle=False)
 
 
-@pytest.mark.parametrize("trainer", ["ddp", "lightning", "accumulating"])
-@pytest.mark.parametrize("way", ["class weights", "a mask", "stated"])
+TRAINERS = "plain", "ddp", "lightning", "accumulating"
+
+
+@pytest.mark.parametrize("trainer", TRAINERS)
+@pytest.mark.parametrize("way", ["a formula between two means", "stated"])
 def test_a_gang_takes_one_processs_steps(connected, trainer, way):
     assert run(trainer, way).values[0] < 1e-4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts rows unless it is given `weight`")
-def test_average_gradients_counts_class_weights(connected):
-    assert run("plain", "class weights").values[0] < 1e-4
+@pytest.mark.parametrize("trainer", TRAINERS)
+def test_every_trainer_refuses_a_mean_that_is_not_stated(connected, trainer):
+    with pytest.raises(Exception, match=r"divides by \d on one rank of 2 rows.*mean_by"):
+        run(trainer, "ignored tokens")
 
 
-def test_an_unclear_loss_is_refused_unless_an_earlier_release_began_its_run(connected):
-    with pytest.raises(Exception, match=r"different things.*mean_by"):
-        run("lightning", "different things")
+def test_a_weight_that_is_given_is_believed(connected):
+    assert run("given", "class weights").values[0] < 1e-4
+
+
+def test_a_run_that_an_earlier_release_began_goes_on_counting_rows(connected):
     assert run("ddp", "class weights", began_in=6).values[0] > 0.01

@@ -14,7 +14,6 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 from drumline.torch.gradients import never_held, weigh_by_rows, weigh_equally, wrappers
-from drumline.torch.losses import read_each_loss
 from drumline.torch.weights import refuse_nan
 from drumline.training.member.handle import Gang
 
@@ -67,9 +66,7 @@ def _is_weighed_by_rows(ddp: DistributedDataParallel) -> bool:
 
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
     gang = getattr(ddp.process_group, "_gang", None)
-    if _is_weighed_by_rows(ddp):
-        read_each_loss()
-    elif gang and gang.adapter.batch_rows == 0 and torch.is_grad_enabled():
+    if gang and gang.adapter.batch_rows == 0 and torch.is_grad_enabled() and not _is_weighed_by_rows(ddp):
         for parameter in (each for each in ddp.parameters() if each.requires_grad):
             _check_next_gradient(gang, parameter)
     if ddp in _put_off and ddp.require_backward_grad_sync and torch.is_grad_enabled():
