@@ -174,6 +174,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [PyTorch: equal models, and the weights of gradients](pytorch.md)
 - [Accumulated batches are weighed at the loss](weights-at-the-loss.md)
+- [A rank's weight is stated, or is its rows](stated-weights.md)
 - [DistributedDataParallel and Lightning on a gang](trainers.md)
 - [Boosted trees on a gang](boosting.md)
 - [Which module is saved, and who made a matrix](stated-models-and-matrices.md)

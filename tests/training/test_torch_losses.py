@@ -67,7 +67,7 @@ def loss_of(way, ids, w):
 
 def compare(way, sizes):
     w, shares = torch.tensor([0.1, 0.2, 0.4], requires_grad=True), torch.arange(sum(sizes)).split(sizes)
-    losses.compare([{(0, len(ids)): losses.divisors_of(loss_of(way, ids, w))} for ids in shares])
+    losses.compare([(len(ids), [*losses.divisors_of(loss_of(way, ids, w)).elements()]) for ids in shares])
 
 
 @pytest.mark.parametrize("way", BY_ROWS)
@@ -177,7 +177,21 @@ def test_a_gang_takes_one_processs_steps(connected, trainer, way):
 @pytest.mark.parametrize("trainer", TRAINERS)
 def test_every_trainer_refuses_a_mean_that_is_not_stated(connected, trainer):
     with pytest.raises(Exception, match=r"divides by \d on one rank of 2 rows.*mean_by"):
-        run(trainer, "ignored tokens")
+        run(trainer, "a mask")
+
+
+def test_so_does_a_loop_whose_first_averaging_comes_late(connected):
+    def fit(gang):
+        model = torch.nn.Linear(1, 3)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(1):
+                y = torch.as_tensor(batch["id"]).long() % 3
+                (cross_entropy(model(y[:, None].float()), y, CLASSES) * gang.batch_weight).backward()
+                if gang.step == 11:
+                    dl.torch.average_gradients(gang, model, weighted=True)
+
+    with pytest.raises(Exception, match=r"class weights.*mean_by"):
+        dl.train(fit, dl.range(24), workers=2)
 
 
 def test_a_weight_that_is_given_is_believed(connected):

@@ -19,8 +19,8 @@ _BY_CLASS = -1.0  # Stands for a sum of class weights, which a batch without the
 _MEAN = 1  # Of a loss's `reduction`.
 _LINEAR = "MeanBackward", "SumBackward", "MulBackward", "DivBackward", "NegBackward", "StackBackward"
 
-Shown = dict[tuple[int, int], Counter[float]]  # The divisors of a rank's losses, by their step and rows.
-_shown: Shown = defaultdict(Counter)  # Since the last averaging.
+# The divisors of this step's losses since the last averaging. A new replica would lack an earlier step's.
+_shown: dict[int, Counter[float]] = {}
 
 
 @_disable_dynamo
@@ -46,18 +46,16 @@ def refuse_other_means(gang: Gang, is_first: bool, is_stated: bool = False) -> N
     """Before an averaging by rows. A collective call in a run's first steps and its first averaging."""
     # A run that an earlier release began goes on as it did.
     if gang.size > 1 and (is_first or gang.step < READ_STEPS) and gang.adapter.tracker.began_in >= 7:
-        own = {} if is_stated else dict(_shown)
-        _shown.clear()
-        compare(gang.all_gather(own))
+        own = _shown.pop(gang.step, Counter())
+        compare(gang.all_gather((gang.batch_rows or 0, [] if is_stated else [*own.elements()])))
 
 
-def compare(ranks: Sequence[Shown]) -> None:
+def compare(ranks: Sequence[tuple[int, list[float]]]) -> None:
     """Ranks with equal rows have equal divisors in a mean by rows, though one may have further terms."""
     alike = defaultdict(list)
-    for shown in ranks:
-        for batch, divisors in shown.items():
-            alike[batch].append(divisors)
-    for (_, rows), each in alike.items():
+    for rows, shown in ranks:
+        alike[rows].append(Counter(shown))
+    for rows, each in alike.items():
         if any(_BY_CLASS in divisors for divisors in each):
             _refuse("the sum of its rows' class weights", "class_weights[target].sum()")
         for some, more in pairwise(sorted(each, key=Counter.total)):
@@ -130,18 +128,26 @@ def _size(node: Any, output: int) -> int:
     return math.prod(node._input_metadata[output].shape)
 
 
+def _is_read(gang: Gang) -> bool:
+    steps, is_nested = gang.adapter, torch._C._current_graph_task_id() != -1
+    if not steps.batch_rows or gang.size == 1 or steps.is_validating or is_nested:
+        return False
+    return gang.step < READ_STEPS or steps.tracker.gradient_weights.is_in_first_accumulation
+
+
 def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
     """An averaging comes too late, when the graph has dropped its divisors. The pass is not changed."""
 
     @_disable_dynamo
     @functools.wraps(backward)
     def read_first(tensors: Any, *arguments: Any, **options: Any) -> None:
-        for gang in running:
-            is_own = not gang.adapter.is_validating and torch._C._current_graph_task_id() == -1
-            if (rows := gang.adapter.batch_rows) and gang.size > 1 and gang.step < READ_STEPS and is_own:
-                for loss in tensors if isinstance(tensors, Sequence) else [tensors]:
-                    if isinstance(loss, torch.Tensor) and loss.numel() == 1:
-                        _shown[gang.step, rows] |= divisors_of(loss)
+        for gang in filter(_is_read, running):
+            own = _shown.get(gang.step, Counter())
+            for loss in tensors if isinstance(tensors, Sequence) else [tensors]:
+                if isinstance(loss, torch.Tensor) and loss.numel() == 1:
+                    own |= divisors_of(loss)
+            _shown.clear()
+            _shown[gang.step] = own
         backward(tensors, *arguments, **options)
 
     return read_first
