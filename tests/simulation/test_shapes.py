@@ -102,7 +102,6 @@ def test_it_stops_moving_ranks_whose_own_code_is_slow():
     assert len(gang.restarts) - restarts <= 2 and gang.policy.spent_s - spent_s < 0.02 * 1800
 
 
-@pytest.mark.xfail(strict=True, reason="it still races 27 times in the second half hour")
 def test_it_races_at_most_eight_times_for_ranks_whose_own_code_is_slow():
     gang = night("calm", nodes=8, workers=4, first_nodes=4, most=1, own_code=3, **STILL).run_until(1800)
     races = gang.races

@@ -10,6 +10,8 @@ SLOW = 1.3  # Times the usual.
 FIRST_TRUST_S, RECENT_S, LONGEST_S = 45.0, 20.0, 3 * 3600.0
 LESSON_S, LESSON_COSTS = 60.0, 100  # A lesson lasts for so many times its cost, and then doubles likewise.
 FIRST_REST_S, RESTS_GROW = 8.0, 4  # After layouts that gained nothing, unless the step grows.
+# Races rest too, after one for each team and so many more, until the step changes by this factor.
+FREE_RACES, LONGEST_RACE_REST_S, CHANGE = 8, 900.0, 1.15
 PAST_S = 120.0  # Nodes that have all become slow are held against their past for so long.
 
 Kind = tuple[str, int]  # Of shapes that are taken to be alike.
@@ -31,7 +33,8 @@ _NONE = _Entry(0, -math.inf, 0)
 class Ledger:
     def __init__(self) -> None:
         self.now_s = 0.0
-        self._rest = _NONE
+        self._rest = self._race_rest = _NONE
+        self._races = 0  # Since the step last changed.
         self._nodes: dict[str, _Entry] = {}
         self._lessons: dict[Kind, _Entry] = {}
         self._past: dict[tuple[int, int], _Entry] = {}  # By the ranks' width and the part of a pace.
@@ -76,6 +79,21 @@ class Ledger:
 
     def rests_from_layouts(self, step_s: float) -> bool:
         return self._rest.holds(self.now_s) and step_s < SLOW * self._rest.value
+
+    def note_race(self, step_s: float, teams: int) -> None:
+        """Whichever team it is, and in any generation: slow code takes the blame to each new node."""
+        if not self._is_as_raced(step_s):
+            self._races, self._race_rest = 0, _Entry(step_s, self.now_s, 0)
+        self._races += 1
+        if self._races > FREE_RACES + teams:
+            for_s = min(max(2 * self._race_rest.for_s, FIRST_REST_S), LONGEST_RACE_REST_S)
+            self._race_rest = self._race_rest._replace(at_s=self.now_s, for_s=for_s)
+
+    def rests_from_races(self, step_s: float) -> bool:
+        return self._race_rest.holds(self.now_s) and self._is_as_raced(step_s)
+
+    def _is_as_raced(self, step_s: float) -> bool:
+        return self._race_rest.value / CHANGE < step_s < self._race_rest.value * CHANGE
 
     def past(self, width: int) -> Pace:
         parts = (self._past.get((width, part), _NONE) for part in range(len(Pace._fields)))

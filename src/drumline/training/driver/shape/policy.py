@@ -218,6 +218,8 @@ class Policy:
         return not is_promising and self._try_last_resort(earlier, later, max(least, GRAVE), free, teams)
 
     def _replace(self, swaps: Mapping[int, str | None], now: Forecast, is_mild: bool, teams: Teams) -> bool:
+        if self._ledger.rests_from_races(step_s := self.spells.step_s(LEAST_RESTART_SPAN)):
+            return False
         # A mild case may take an epoch, so a grave one does not wait for it.
         racing = sum(is_mild or not each for each in teams.racing)
         most = max(int(len(self._seats) * (MILD_RACING if is_mild else GRAVE_RACING)), 1) - racing
@@ -228,6 +230,7 @@ class Policy:
             (self._mild.add if is_mild and slowness < FAR_SLOWER else self._mild.discard)(team)
             if node:
                 self._raced[team] = now.moved(self._seats[team], node)
+                self._ledger.note_race(step_s, len(self._seats))
             self._note(old, now)
             # If all have become slow, the loop's own work may have grown.
             is_alike = slowness < SLOW or now.usual.work_s < now.present.work_s
