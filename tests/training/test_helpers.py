@@ -17,6 +17,7 @@ import pytest
 
 import drumline as dl
 from drumline.system import linux
+from drumline.training.collectives import _atomics
 from drumline.training.collectives.waiting import Waiting
 from drumline.training.driver import generation
 from drumline.training.member.map_reduce import helpers
@@ -262,14 +263,18 @@ def await_answers(team):
             pass
 
 
-def answer(fn, order=b""):
+def answer(fn):
     return repr(fn()).encode().ljust(2000)
+
+
+def work(fn, order):
+    return answer(fn), 1
 
 
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
 def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
     monkeypatch.setattr(helpers, "FREE_STARTS", 99)
-    team, functions = helpers.Helpers(1, answer, ALONE), steps()
+    team, functions = helpers.Helpers(1, work, ALONE), steps()
     try:
         for _, fn in zip(range(6), functions, strict=False):
             assert team.begin(fn, b"", 2**23), team.obstacle
@@ -283,7 +288,7 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
 
 @pytest.mark.parametrize("steps", UNSEEN)
 def test_state_that_cannot_be_followed_gets_no_helpers(steps):
-    team, functions = helpers.Helpers(1, answer, ALONE), steps()
+    team, functions = helpers.Helpers(1, work, ALONE), steps()
     try:
         assert not team.begin(next(functions), b"", 2**23)
     finally:
@@ -292,7 +297,7 @@ def test_state_that_cannot_be_followed_gets_no_helpers(steps):
 
 
 def test_a_library_that_comes_into_reach_later_ends_the_helpers():
-    team, box = helpers.Helpers(1, answer, ALONE), [int]
+    team, box = helpers.Helpers(1, work, ALONE), [int]
     try:
         assert team.begin(fn := lambda: box[0](), b"", 2**23)
         await_answers(team)
@@ -304,7 +309,7 @@ def test_a_library_that_comes_into_reach_later_ends_the_helpers():
 
 
 def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():
-    team, functions = helpers.Helpers(1, answer, ALONE), rebound()
+    team, functions = helpers.Helpers(1, work, ALONE), rebound()
     try:
         assert team.begin(fn := next(functions), b"", 2**23)
         await_answers(team)
@@ -316,6 +321,27 @@ def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newe
         os.kill(pid, signal.SIGCONT)
         await_answers(team)
         assert team.all_answer(answer(fn)) and team._starts == 1
+    finally:
+        team.end()
+
+
+@pytest.mark.parametrize("late_answer", [b"right", b"wrong"])
+def test_a_helper_is_awaited_for_its_pieces_and_one_with_none_only_afterwards(late_answer):
+    words = mmap.mmap(-1, 16)  # How many have begun, and whether the first may end.
+
+    def work(fn, order):
+        if _atomics.add(words, 0, 1) > 1:
+            return b"right", 3
+        _atomics.wait_until(words, 8, 1, 0)
+        return late_answer, 0
+
+    team = helpers.Helpers(2, work, ALONE)
+    try:
+        assert team.begin(int, b"", 2**23)
+        wait_for(lambda: _atomics.add(words, 0, 0) == 2)
+        assert team.all_answer(b"right", 3) and len(team._owing) == 1
+        _atomics.store(words, 8, 1, True)
+        assert team.all_answer(b"right") == (late_answer == b"right") and not team._owing
     finally:
         team.end()
 
@@ -335,7 +361,7 @@ def test_members_and_helpers_that_fill_a_machine_sleep_on_a_core_each(monkeypatc
 
 def test_scratch_in_shared_memory_and_too_much_state_get_no_helpers(tmp_path):
     for array in np.memmap(tmp_path / "shared", mode="w+", shape=8), np.zeros(2**21):
-        assert not helpers.Helpers(1, answer, ALONE).begin(partial(len, array), b"", 2**23)
+        assert not helpers.Helpers(1, work, ALONE).begin(partial(len, array), b"", 2**23)
 
 
 def rows():

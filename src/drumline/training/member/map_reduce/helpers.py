@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import math
 import mmap
 import os
 import select
@@ -21,7 +22,9 @@ FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
 _LINE = 128
-Work = Callable[[Any, bytes], bytes]  # Given the function and an order, it gives the answer.
+Work = Callable[
+    [Any, bytes], tuple[bytes, int]
+]  # From the function and an order: the answer, and the pieces.
 
 
 class _Process(NamedTuple):
@@ -37,6 +40,7 @@ class Helpers:
         self.obstacle = ""  # Why they last had to end.
         self._count, self._work, self._waiting = count, work, waiting
         self._processes: list[_Process] = []
+        self._owing: set[int] = set()  # The pipes on which this call's answers are still to come.
         self._mirror: Mirror | None = None
         self._bell = mmap.mmap(-1, mmap.PAGESIZE)  # It has twice the calls, and one more as the next begins.
         self._calls = self._starts = 0
@@ -60,24 +64,35 @@ class Helpers:
         self._ring()
         return True
 
-    def all_answer(self, expected: bytes) -> bool:
-        """Waits for those that took part. With False, they have ended and their results are void."""
-        now = monotonic()
+    def all_answer(self, expected: bytes, pieces: float = math.inf) -> bool:
+        """Waits for those that took part, or until so many pieces are answered for.
+
+        With False, they have ended and their results are void. Call it without `pieces` before the next call.
+        """
+        now, ready = monotonic(), select.poll()
         for seat, process in enumerate(self._processes):
-            (ready := select.poll()).register(process.answers, select.POLLIN)
-            if self._claim(seat) and not ready.poll(0):  # It has not even woken, and now sits this call out.
-                continue
-            while not ready.poll(0) and monotonic() < now + (self._waiting.spin_s and SPIN_S):
+            if process.answers in self._owing and self._claim(
+                seat
+            ):  # It has not even woken, and sits this out.
+                self._owing.remove(process.answers)
+            elif process.answers in self._owing:
+                ready.register(process.answers, select.POLLIN)
+        while self._owing and pieces > 0:
+            while not (events := ready.poll(0)) and monotonic() < now + (self._waiting.spin_s and SPIN_S):
                 os.sched_yield()
-            is_ready = ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
-            if (answer := os.read(process.answers, len(expected)) if is_ready else b"") != expected:
+            events = events or ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
+            answer = os.read(pipe := events[0][0], len(expected) + 1) if events else b""
+            if not answer or answer[:-1] != expected:
                 self.end("it depends on a library's own state" if answer else "it fails in a forked process")
                 self._rest_after(self._began)
                 return False
+            pieces -= answer[-1]
+            self._owing.remove(pipe)
+            ready.unregister(pipe)
         return True
 
     def end(self, obstacle: str = "") -> None:
-        self._mirror, self.obstacle = None, obstacle
+        self._mirror, self._owing, self.obstacle = None, set(), obstacle
         while self._processes:
             process = self._processes.pop()
             with contextlib.suppress(OSError):  # The user's code may have reaped it.
@@ -88,6 +103,7 @@ class Helpers:
 
     def _ring(self) -> None:
         self._calls, self._began = self._calls + 1, monotonic()
+        self._owing = {each.answers for each in self._processes}
         for seat in range(self._count):
             _atomics.store(self._bell, _LINE * (1 + seat), 0)
         _atomics.store(self._bell, 0, 2 * self._calls, True)
@@ -143,7 +159,8 @@ class Helpers:
                 _atomics.wait_until(self._bell, 0, 2 * self._calls + 2, SPIN_S)
                 self._calls = _atomics.add(self._bell, 0, 0) // 2
                 if self._claim(seat):
-                    os.write(answers, self._work(*mirror.receive()))
+                    answer, pieces = self._work(*mirror.receive())
+                    os.write(answers, answer + bytes([pieces]))
                     mirror.rewind()
         finally:
             os._exit(1)

@@ -204,9 +204,9 @@ class MapReduce:
         task = shelf, form, piece_rows, terms
         with self._one_thread():
             if has_helpers := is_for_helpers and self.slots > 1:
-                self._compute_with_helpers(name, call, batch, rows, task)
-                if relay:
-                    self._offer(relay, position := group.begin_call(), self._member, count, group.flags)
+                with self._computed_with_helpers(name, call, batch, rows, task):
+                    if relay:
+                        self._offer(relay, position := group.begin_call(), self._member, count, group.flags)
             elif relay:
                 position = group.begin_call()
                 for last in self._complete_batches(call, *task):
@@ -232,7 +232,11 @@ class MapReduce:
     def _table(self) -> PieceTable:
         return PieceTable(self._group.exchange.pieces_fd, len(self._group.team), self._member)
 
-    def _compute_with_helpers(self, name: str, call: _Call, batch: Rows, rows: int, task: Task) -> None:
+    @contextlib.contextmanager
+    def _computed_with_helpers(
+        self, name: str, call: _Call, batch: Rows, rows: int, task: Task
+    ) -> Iterator[None]:
+        """In its block all pieces are done. A helper that came too late for any is awaited after it."""
         group, found, (shelf, form, piece_rows, _) = self._group, self.findings[name], task
         (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
         probe = self._probe_of(name, batch, length)
@@ -243,13 +247,14 @@ class MapReduce:
             if is_helped and (rows >= LONG_BATCH_ROWS or not isinstance(group.exchange, RelayExchange)):
                 group.meanwhile()
             self._compute_own(call, *task)
-            is_void = is_helped and not helpers.all_answer(answer)
+            if is_void := is_helped and not helpers.all_answer(answer, count - len(call.own_pieces)):
+                self._table.put(shelf, batch, rows, form, group.flags, is_kept=True)
+                self._compute_own(call, *task)
+            yield
+            helpers.all_answer(answer)
         except BaseException:
             helpers.end()
             raise
-        if is_void:
-            self._table.put(shelf, batch, rows, form, group.flags, is_kept=True)
-            self._compute_own(call, *task)
         if count > 1 and self._calls_alone < CALLS_ALONE_UNTIL_NOTICE:
             self._calls_alone = max(0, self._calls_alone + (-1 if is_helped and not is_void else 1))
             if self._calls_alone == CALLS_ALONE_UNTIL_NOTICE and not group.rank:
@@ -282,12 +287,12 @@ class MapReduce:
         with self._seeds:
             return xxh3_64(self._try_out(fn, rows).tobytes()).digest()
 
-    def _help(self, fn: Function, order: bytes) -> bytes:
+    def _help(self, fn: Function, order: bytes) -> tuple[bytes, int]:
         """It runs in a helper."""
         probe, self._tensors, key, task = pickle.loads(order)
         answer = self._probe(fn, {name: each.copy() for name, each in probe.items()})
-        self._compute_own(_Call(fn, key, Reach(()), 0), *task)
-        return answer
+        self._compute_own(call := _Call(fn, key, Reach(()), 0), *task)
+        return answer, len(call.own_pieces)
 
     def _compute_own(self, call: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int) -> None:
         for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
