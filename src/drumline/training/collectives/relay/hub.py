@@ -15,6 +15,8 @@ from drumline.training.collectives.relay.trees import Join, Name, Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
 ANSWERS_TIMED = 4
+# Answers leave one after another, so the slowest teams get theirs first. See journal/hops.md.
+TURNS_AVERAGED, SORT_EVERY, LONGEST_TURN = 32, 16, 4  # The last is in times the usual.
 
 
 @dataclass(slots=True)
@@ -59,18 +61,27 @@ class Hub:
         self._answered: dict[int, int] = {}  # By post, the newest call.
         self._answered_at: deque[tuple[int, float]] = deque(maxlen=ANSWERS_TIMED)
         self._arrivals: defaultdict[int, Arrivals] = defaultdict(Arrivals)
+        self._turns_s: dict[int, float] = {}  # By relay, its usual time from an answer to its next part.
+        self._sent_at: dict[int, float] = {}
+        self._answers = 0
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
         self._layout = layout
         self._team_of = {id: peer.team for id, peer in layout.relays.items()}
-        self._served = list(reversed(self._team_of.items()))  # The farthest machines have the last teams.
-        self._served_in = [
-            [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
-        ]
+        self._sort()
         for kept in self._kept.values():
             for part in kept:
                 self._share(part)
+
+    def _sort(self) -> None:
+        """Until they are timed: the farthest machines have the last teams."""
+        self._served = sorted(
+            reversed(self._team_of.items()), key=lambda each: -self._turns_s.get(each[0], 0)
+        )
+        self._served_in = [
+            [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
+        ]
 
     def take_arrivals(self) -> dict[int, Arrivals]:
         taken, self._arrivals = self._arrivals, defaultdict(Arrivals)
@@ -96,6 +107,10 @@ class Hub:
             return
         if self._is_timed(header):
             self._time_arrival(relay, call, now)
+        if header.kind == Kind.PART and (sent_at := self._sent_at.pop(relay, None)):
+            usual_s = self._turns_s.get(relay) or now - sent_at
+            turn_s = min(now - sent_at, LONGEST_TURN * usual_s)
+            self._turns_s[relay] = usual_s + (turn_s - usual_s) / TURNS_AVERAGED
         if header.kind == Kind.TURN or not (sum := self._sum_for(header, team, now)):
             return
         if team in sum.digests or not self._agrees(sum, header, team):
@@ -174,7 +189,10 @@ class Hub:
                 self._send(
                     relay, Header(*common, sum.digests[team], digest, stamp) if digest else plain, total
                 )
-        self._answered[post] = call
+                self._sent_at[relay] = perf_counter()
+        self._answered[post], self._answers = call, self._answers + 1
+        if not self._answers % SORT_EVERY:
+            self._sort()
         self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
         if self._is_timed(sum.first):
             self._answered_at.append((call, now))
