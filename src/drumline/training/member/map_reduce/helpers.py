@@ -42,7 +42,7 @@ class Helpers:
         self._processes: list[_Process] = []
         self._owing: set[int] = set()  # The pipes on which this call's answers are still to come.
         self._mirror: Mirror | None = None
-        self._bell = mmap.mmap(-1, mmap.PAGESIZE)  # It has twice the calls, and one more as the next begins.
+        self._bell = mmap.mmap(-1, mmap.PAGESIZE)
         self._calls = self._starts = 0
         self._began = self._next_start = 0.0
 
@@ -51,8 +51,6 @@ class Helpers:
         try:
             if not self._mirror:
                 return self._start(fn, order, most_bytes)
-            if self._waiting.spin_s:  # Waking takes about as long as writing the message.
-                _atomics.store(self._bell, 0, 2 * self._calls + 1, True)
             self._mirror.send(fn, order)
         except UnmirroredError as error:
             had_started = bool(self._mirror)
@@ -106,7 +104,7 @@ class Helpers:
         self._owing = {each.answers for each in self._processes}
         for seat in range(self._count):
             _atomics.store(self._bell, _LINE * (1 + seat), 0)
-        _atomics.store(self._bell, 0, 2 * self._calls, True)
+        _atomics.store(self._bell, 0, self._calls, True)
 
     def _claim(self, seat: int) -> bool:
         """True once in a call: for that helper as it begins, or else for the member as it ends."""
@@ -154,10 +152,9 @@ class Helpers:
             _disable_descriptors(but={1, 2, answers, lifeline})
             while True:
                 self._waiting.bind_to_own_core(1 + seat)  # Or it often wakes on the member's.
-                _atomics.wait_until(self._bell, 0, 2 * self._calls + 1, min(self._waiting.spin_s, SPIN_S))
+                _atomics.wait_until(self._bell, 0, self._calls + 1, min(self._waiting.spin_s, SPIN_S))
                 self._waiting.unbind()
-                _atomics.wait_until(self._bell, 0, 2 * self._calls + 2, SPIN_S)
-                self._calls = _atomics.add(self._bell, 0, 0) // 2
+                self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
                     answer, pieces = self._work(*mirror.receive())
                     os.write(answers, answer + bytes([pieces]))
