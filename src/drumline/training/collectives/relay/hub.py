@@ -76,9 +76,7 @@ class Hub:
 
     def _sort(self) -> None:
         """Until they are timed: the farthest machines have the last teams."""
-        self._served = sorted(
-            reversed(self._team_of.items()), key=lambda each: -self._turns_s.get(each[0], 0)
-        )
+        self._served = sorted(self._team_of.items(), key=lambda each: self._turns_s.get(each[0], 0))[::-1]
         self._served_in = [
             [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
         ]
