@@ -268,7 +268,7 @@ def answer(fn):
 
 
 def work(fn, order):
-    return answer(fn), 1
+    return answer(fn), lambda: 1
 
 
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
@@ -281,6 +281,29 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
             await_answers(team)
             assert team.all_answer(answer(fn)), team.obstacle
         assert team._starts == (1 if steps in FOLLOWED else 6), team.obstacle
+    finally:
+        team.end()
+        functions.close()
+
+
+@pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
+def test_after_calls_that_changed_nothing_no_piece_is_computed_from_the_guess(steps, monkeypatch):
+    def work(fn, order):
+        seen = answer(fn)
+        return seen, lambda: computed.write(seen) and 1
+
+    monkeypatch.setattr(helpers, "FREE_STARTS", 99)
+    computed = mmap.mmap(-1, 2**20)
+    team, functions = helpers.Helpers(1, work, ALONE), steps()
+    try:
+        for _, fn in zip(range(4), functions, strict=False):
+            for _ in range(4):
+                computed[:] = bytes(len(computed))
+                assert team.begin(fn, b"", 2**23), team.obstacle
+                await_answers(team)
+                assert team.all_answer(expected := answer(fn)), team.obstacle
+                assert computed[:].strip(b"\0") == expected
+        assert steps is not an_enums_method or team._mirror._guess
     finally:
         team.end()
         functions.close()
@@ -331,9 +354,9 @@ def test_a_helper_is_awaited_for_its_pieces_and_one_with_none_only_afterwards(la
 
     def work(fn, order):
         if _atomics.add(words, 0, 1) > 1:
-            return b"right", 3
+            return b"right", lambda: 3
         _atomics.wait_until(words, 8, 1, 0)
-        return late_answer, 0
+        return late_answer, int
 
     team = helpers.Helpers(2, work, ALONE)
     try:

@@ -21,10 +21,10 @@ from drumline.training.member.map_reduce.mirror import Mirror
 FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take this share of the time.
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
-_LINE = 128
-Work = Callable[
-    [Any, bytes], tuple[bytes, int]
-]  # From the function and an order: the answer, and the pieces.
+_LINE, _VERDICT = 128, 64
+_UNDECIDED, _WRONG, _RIGHT = range(3)  # Of the message. No piece is taken before the verdict.
+# Given the function and an order, it gives the answer, and what then computes pieces and counts them.
+Work = Callable[[Any, bytes], tuple[bytes, Callable[[], int]]]
 
 
 class _Process(NamedTuple):
@@ -51,6 +51,12 @@ class Helpers:
         try:
             if not self._mirror:
                 return self._start(fn, order, most_bytes)
+            if self._mirror.send_guess(order):  # They wake and read it while the member checks it.
+                self._ring(_UNDECIDED)
+                is_right = self._mirror.is_right(fn)
+                _atomics.store(self._bell, _VERDICT, _RIGHT if is_right else _WRONG, True)
+                if is_right or not self.all_answer(b""):
+                    return is_right
             self._mirror.send(fn, order)
         except UnmirroredError as error:
             had_started = bool(self._mirror)
@@ -69,9 +75,8 @@ class Helpers:
         """
         now, ready = monotonic(), select.poll()
         for seat, process in enumerate(self._processes):
-            if process.answers in self._owing and self._claim(
-                seat
-            ):  # It has not even woken, and sits this out.
+            # One that has not even woken sits this call out.
+            if process.answers in self._owing and self._claim(seat):
                 self._owing.remove(process.answers)
             elif process.answers in self._owing:
                 ready.register(process.answers, select.POLLIN)
@@ -99,7 +104,8 @@ class Helpers:
             os.close(process.answers)
             os.close(process.lifeline)
 
-    def _ring(self) -> None:
+    def _ring(self, verdict: int = _RIGHT) -> None:
+        _atomics.store(self._bell, _VERDICT, verdict)
         self._calls, self._began = self._calls + 1, monotonic()
         self._owing = {each.answers for each in self._processes}
         for seat in range(self._count):
@@ -156,8 +162,10 @@ class Helpers:
                 self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
-                    answer, pieces = self._work(*mirror.receive())
-                    os.write(answers, answer + bytes([pieces]))
+                    answer, compute = self._work(*mirror.receive())
+                    _atomics.wait_until(self._bell, _VERDICT, _WRONG, 0)
+                    is_right = _atomics.add(self._bell, _VERDICT, 0) == _RIGHT
+                    os.write(answers, answer + bytes([compute()]) if is_right else bytes(1))
                     mirror.rewind()
         finally:
             os._exit(1)

@@ -73,13 +73,33 @@ class Mirror:
         spans = memory.private_spans(self._arrays)
         self._regions, self._new = Regions((span[0], memory.bytes_at(span)) for span in spans), Regions(())
         self._entry_bytes = ENTRY_BYTES * sum(len(each.at_fork) for each in self._holders)
-        self._marked, self._kept = self._mark(), self._fixed_now()
+        self._marked, self._kept, self._memory = self._mark(), self._fixed_now(), self._memory_now()
+        self._sent, self._changed_bytes = b"", 0
+        self._guess: bytes | None = None
         self._message = np.frombuffer(mmap.mmap(-1, most_bytes), np.uint8)
         self._own = np.frombuffer(mmap.mmap(-1, most_bytes, mmap.MAP_PRIVATE), np.uint8)
 
     def send(self, fn: Any, order: bytes) -> None:
         """In the member, while no helper reads."""
-        if self._mark() != self._marked or not _are_same(self._fixed_now(), self._kept):
+        changes, spans = self._describe(fn)
+        self._write_message(changes, spans, order)
+        self._guess = changes if changes == self._sent and not spans else None
+        self._sent = changes
+
+    def send_guess(self, order: bytes) -> bool:
+        """If the last step changed only the arrays' bytes, it sends those. `is_right` must then follow."""
+        if self._guess is None or self._memory_now() != self._memory:
+            return False
+        self._write_message(self._guess, [], order)
+        return True
+
+    def is_right(self, fn: Any) -> bool:
+        return self._describe(fn) == (self._guess, [])
+
+    def _describe(self, fn: Any) -> tuple[bytes, list[Span]]:
+        """The difference from the fork, and the memory of the new arrays."""
+        is_same = self._memory_now() == self._memory and _are_same(self._fixed_now(), self._kept)
+        if not is_same or self._mark() != self._marked:
             raise UnmirroredError(
                 "a set, a cache, a hook, or a library's object or setting that keeps changing"
             )
@@ -89,14 +109,20 @@ class Mirror:
             pickler.dump((fn, changed := dict(self._changes()), moved))
         except (pickle.PicklingError, TypeError, AttributeError, ValueError, RecursionError) as error:
             raise UnmirroredError(TOO_MUCH) from error
+        self._changed_bytes = ENTRY_BYTES * sum(map(len, changed.values()))
+        return changes.getvalue(), memory.merged(
+            each for each in pickler.spans if self._regions.find(each) is None
+        )
+
+    def _write_message(self, changes: bytes, spans: list[Span], order: bytes) -> None:
         at, places = ALIGNMENT, []
         for _, data in self._regions.all:
             at = self._write(at, data)
-        for start, end in memory.merged(each for each in pickler.spans if self._regions.find(each) is None):
+        for start, end in spans:
             places.append((start, at := at + (start - at) % ALIGNMENT, at + end - start))
             at = self._write(at, memory.bytes_at((start, end)))
-        end = self._write(at, np.frombuffer(pickle.dumps((places, changes.getvalue(), order)), np.uint8))
-        if end + self._entry_bytes + ENTRY_BYTES * sum(map(len, changed.values())) > self._most_bytes:
+        end = self._write(at, np.frombuffer(pickle.dumps((places, changes, order)), np.uint8))
+        if end + self._entry_bytes + self._changed_bytes > self._most_bytes:
             raise UnmirroredError(TOO_MUCH)
         self._message[:8].view(np.int64)[0] = at
 
@@ -167,7 +193,7 @@ class Mirror:
             return
         self._arrays.append(data := array.data)
         self._tensors.append((array, data, memory.layout_of(array)))
-        self._marks += data.data_ptr, partial(arrays.hooks_of, array)
+        self._marks.append(partial(arrays.hooks_of, array))
         if array.is_leaf:
             self._hold_named(array, "requires_grad", "grad")
 
@@ -181,6 +207,10 @@ class Mirror:
             return {name: getattr(obj, name) for name in names}
 
         self._holders.append(_holder(read, partial(_set_named, obj)))
+
+    def _memory_now(self) -> list[object]:
+        """While this stays equal, the regions can be read."""
+        return [*map(_LAYOUT, self._shaped), *[data.data_ptr() for _, data, _ in self._tensors]]
 
     def _fixed_now(self) -> list[Any]:
         """Not their ids: each call of `id` runs a member's audit hooks."""
@@ -196,7 +226,7 @@ class Mirror:
                 reader.add_pickle(obj)
         except UnreadableError as error:
             raise UnmirroredError(TOO_MUCH) from error
-        return [reader.digest.intdigest(), *map(_LAYOUT, self._shaped), *[mark() for mark in self._marks]]
+        return [reader.digest.intdigest(), *[mark() for mark in self._marks]]
 
     def _changes(self) -> Iterator[tuple[int, Mapping[Any, Any]]]:
         holders = self._holders if any(self._empty) else self._holders[: self._filled]

@@ -241,8 +241,8 @@ class MapReduce:
         (count, length), helpers = cut(rows, piece_rows), self._helpers_of(name)
         probe = self._probe_of(name, batch, length)
         order = pickle.dumps((probe, self._tensors, call.key, task))
-        is_helped = count > 1 and helpers.begin(call.fn, order, _most_sent(found))
         try:
+            is_helped = count > 1 and helpers.begin(call.fn, order, _most_sent(found))
             answer = self._answer_to(name, call.fn, probe) if is_helped else b""
             if is_helped and (rows >= LONG_BATCH_ROWS or not isinstance(group.exchange, RelayExchange)):
                 group.meanwhile()
@@ -287,12 +287,15 @@ class MapReduce:
         with self._seeds:
             return xxh3_64(self._try_out(fn, rows).tobytes()).digest()
 
-    def _help(self, fn: Function, order: bytes) -> tuple[bytes, int]:
+    def _help(self, fn: Function, order: bytes) -> tuple[bytes, Callable[[], int]]:
         """It runs in a helper."""
         probe, self._tensors, key, task = pickle.loads(order)
-        answer = self._probe(fn, {name: each.copy() for name, each in probe.items()})
-        self._compute_own(call := _Call(fn, key, Reach(()), 0), *task)
-        return answer, len(call.own_pieces)
+
+        def compute() -> int:
+            self._compute_own(call := _Call(fn, key, Reach(()), 0), *task)
+            return len(call.own_pieces)
+
+        return self._probe(fn, {name: each.copy() for name, each in probe.items()}), compute
 
     def _compute_own(self, call: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int) -> None:
         for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
