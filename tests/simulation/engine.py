@@ -3,6 +3,7 @@
 import itertools
 
 from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.stage import Needs, Stage
 from tests.simulation.world import World, require
@@ -56,14 +57,14 @@ class Engine:
     def decide(self):
         for effect in self.scheduler.decide(self.world.now):
             match effect:
-                case decisions.RunTask(executor, stage, task):
+                case effects.RunTask(executor, stage, task):
                     self.begin(executor, stage, task)
-                case decisions.Stop(executor):
+                case effects.Stop(executor):
                     self.running.pop(executor, None)
                     del self.node_of[executor]
-                case decisions.Discard(node, stage, task):
+                case effects.Discard(node, stage, task):
                     self.held[node].discard((stage, task))
-                case decisions.Failed(_, error):
+                case effects.Failed(_, error):
                     require(False, "engine failure", repr(error))
         if len(self.node_of) < self.scheduler.executors_wanted:
             self.node_of[name := f"e{next(self.names)}"] = self.random.choice(list(self.held))

@@ -8,6 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from drumline.control.nodes.membership import SILENCE_S
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.node.store import lanes
@@ -105,12 +106,12 @@ class Overload:
             self.scheduler.executor_started(name, node, self.world.now)
         for effect in self.scheduler.decide(self.world.now):
             match effect:
-                case decisions.RunTask(executor, stage, task):
+                case effects.RunTask(executor, stage, task):
                     self.begin(executor, (stage, task, next(self.names)))
-                case decisions.Stop(executor):
+                case effects.Stop(executor):
                     self.running.pop(executor, None)
                     del self.node_of[executor]
-                case decisions.Discard(node, stage, task):
+                case effects.Discard(node, stage, task):
                     self.held[node].discard((stage, task))
 
     def is_in_use(self, node):

@@ -14,7 +14,7 @@ from unittest import mock
 from drumline.data.operators.work import Output, Part, StashObject
 from drumline.data.planner.shuffles import maps_in_a_run
 from drumline.data.planner.sizes import even_runs
-from drumline.data.scheduler import ready_queue, stashes, stragglers
+from drumline.data.scheduler import effects, ready_queue, stashes, stragglers
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Buckets, Needs, Site, Span, Stage
 from drumline.runtime.nodes.health import NodeHealth
@@ -119,7 +119,7 @@ class Night:
         for executor, (effect, sources) in list(self.calls.items()):
             if node in sources and self.node_of[executor] != node:
                 del self.calls[executor]
-                if isinstance(effect, s.RunTask):
+                if isinstance(effect, effects.RunTask):
                     self.scheduler.failed(executor, None, self.world.now)
                 else:
                     self.scheduler.stashed(executor, None, self.world.now)
@@ -146,23 +146,23 @@ class Night:
                 self.measure()
         for effect in self.scheduler.decide(self.world.now):
             match effect:
-                case s.RunTask(executor) | s.FillStash(executor):
+                case effects.RunTask(executor) | effects.FillStash(executor):
                     require(executor not in self.calls, "one call each", executor)
                     self.begin(effect)
-                case s.Stop(executor):
+                case effects.Stop(executor):
                     self.calls.pop(executor, None)
                     del self.node_of[executor]
-                case s.Discard(node, stage, task) if node in self.held:
+                case effects.Discard(node, stage, task) if node in self.held:
                     self.held[node].discard((stage, task))
-                case s.DiscardStash(node, objects) if node in self.held:
+                case effects.DiscardStash(node, objects) if node in self.held:
                     for each in objects:
                         del self.stashed[node][each.name]
-                case s.Failed(_, error):
+                case effects.Failed(_, error):
                     require(False, "engine failure", repr(error))
 
     def begin(self, effect):
         executor, stage, task = effect
-        needs, stash, is_run = stage.needs[task], stage.stashes.get(task), isinstance(effect, s.RunTask)
+        needs, stash, is_run = stage.needs[task], stage.stashes.get(task), isinstance(effect, effects.RunTask)
         spans = needs.all_spans() if is_run else needs.spans
         wanted = {(span.stage, at) for span in spans for at in span.tasks} | set(
             needs.tasks if is_run else ()
@@ -183,8 +183,8 @@ class Night:
         if self.calls.get(executor) is not call or call[1] & self.silent:
             return
         del self.calls[executor]
-        self.runs[stage.name if isinstance(effect, s.RunTask) else "stash"] += 1
-        if isinstance(effect, s.FillStash):
+        self.runs[stage.name if isinstance(effect, effects.RunTask) else "stash"] += 1
+        if isinstance(effect, effects.FillStash):
             node, name = self.node_of[executor], f"s{next(self.names)}"
             self.stashed[node][name] = found
             self.scheduler.stashed(executor, [StashObject("", node, name, 0, 0)], self.world.now)

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.stage import Needs, Stage
 from drumline.runtime.nodes.health import NodeHealth, Trouble
@@ -57,12 +58,12 @@ class SickNodes:
     def decide(self):
         for effect in self.scheduler.decide(self.world.now):
             match effect:
-                case decisions.RunTask(executor, stage, task):
+                case effects.RunTask(executor, stage, task):
                     self.begin(executor, (stage, task))
-                case decisions.Stop(executor):
+                case effects.Stop(executor):
                     self.running.pop(executor, None)
                     del self.node_of[executor]
-                case decisions.Failed(_, error):
+                case effects.Failed(_, error):
                     self.error = error
                 case Trouble():
                     self.shun(effect)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from drumline.data.scheduler import scheduler
+from drumline.data.scheduler import attempts
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.runtime.nodes.health import NodeHealth, Trouble
 from tests.simulation.sick_nodes import SickNodes
@@ -33,7 +33,7 @@ DEFECTS = {
         (NodeHealth, "next_for", lambda _, __, nodes, *___: nodes),
     ),
     "a straggler gets one backup": ("sick progress", (Scheduler, "_rival_for", one_backup_only)),
-    "a bad task is tried for ever": ("sick progress", (scheduler, "MAX_CRASHES", 10**9)),
+    "a bad task is tried for ever": ("sick progress", (attempts, "MAX_CRASHES", 10**9)),
     "the wrong node is blamed": (
         "sick blame",
         (NodeHealth, "note_success", lambda _, node, setbacks: [Trouble(node, "", False) for _ in setbacks]),

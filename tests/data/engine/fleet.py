@@ -8,6 +8,7 @@ from collections import Counter
 from drumline.data.operators.work import Output, Part
 from drumline.data.planner.shuffles import maps_in_a_run
 from drumline.data.planner.sizes import WIDEST_FAN_OUT, ceil_div, even_runs, merged_maps
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Needs, Site, Span, Stage
 
@@ -82,7 +83,7 @@ class Fleet:
         return stage
 
     def _decide(self):
-        runs = (effect for effect in self.scheduler.decide(self.now) if isinstance(effect, s.RunTask))
+        runs = (effect for effect in self.scheduler.decide(self.now) if isinstance(effect, effects.RunTask))
         for executor, batch in itertools.groupby(runs, lambda run: run.executor):
             seconds = [self._start(executor.partition("/")[0], stage, task) for _, stage, task in batch]
             heapq.heappush(self._ends, (self.now + sum(seconds), executor, len(seconds)))

@@ -10,6 +10,7 @@ import pytest
 
 import drumline as dl
 from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Needs, Stage
 
@@ -35,15 +36,15 @@ class World:
         begun = {}
         for effect in self.scheduler.decide(self.now):
             match effect:
-                case s.RunTask(executor, stage, task):
+                case effects.RunTask(executor, stage, task):
                     assert executor not in self.running
                     assert all(source.holders[at] for source, at in stage.needs[task].tasks)
                     begun.setdefault(executor, []).append((stage, task))
                     self.runs[stage.name, task] += 1
-                case s.Stop(executor):
+                case effects.Stop(executor):
                     self.running.pop(executor, None)
                     del self.node_of[executor]
-                case s.Failed(_, error):
+                case effects.Failed(_, error):
                     self.errors.append(error)
         assert all(len({stage for stage, _ in tasks}) == 1 for tasks in begun.values())
         self.sizes += map(len, begun.values())
@@ -84,7 +85,9 @@ def test_executors_of_a_large_cluster_outlast_a_pause_between_stages_but_not_a_l
     for pause_s, stopped in (2, 0), (3, SLOTS):
         world.now += pause_s
         world.scheduler.tick(world.now)
-        assert sum(isinstance(effect, s.Stop) for effect in world.scheduler.decide(world.now)) == stopped
+        assert (
+            sum(isinstance(effect, effects.Stop) for effect in world.scheduler.decide(world.now)) == stopped
+        )
 
 
 def test_a_crash_is_blamed_on_its_own_task_and_not_on_the_rest_of_its_batch():
@@ -152,13 +155,15 @@ def large_scheduler(tasks):
 def test_the_more_executors_the_longer_their_batches():
     scheduler = large_scheduler(50_000)
     scheduler.finished("e0", Output(()), 101)
-    assert sum(isinstance(effect, s.RunTask) for effect in scheduler.decide(101)) == 1600 // s.CALLS_PER_S
+    assert (
+        sum(isinstance(effect, effects.RunTask) for effect in scheduler.decide(101)) == 1600 // s.CALLS_PER_S
+    )
 
 
 def test_a_large_clusters_executors_outlast_a_stages_tail(monkeypatch):
     def stopped_at(now):
         scheduler.tick(now)
-        return sum(isinstance(effect, s.Stop) for effect in scheduler.decide(now))
+        return sum(isinstance(effect, effects.Stop) for effect in scheduler.decide(now))
 
     monkeypatch.setattr(s, "patience_s", lambda stage: 60)
     scheduler = large_scheduler(1600)

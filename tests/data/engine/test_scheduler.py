@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.data.operators.work import Output, Part
+from drumline.data.scheduler import attempts, effects
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.capacity import spared_for_gangs
 from drumline.data.scheduler.stage import Needs, Stage
@@ -47,7 +48,7 @@ class World:
         batches = Counter()
         for effect in self.scheduler.decide(self.now):
             match effect:
-                case s.RunTask(executor, stage, task):
+                case effects.RunTask(executor, stage, task):
                     needs = stage.needs[task]
                     # Only a large cluster's executors get several tasks in one call.
                     assert executor not in self.running or (batches[executor] and len(self.node_of) >= 64)
@@ -56,10 +57,10 @@ class World:
                     assert all(source.holders[at] for source, at in needs.tasks)
                     assert self.running.setdefault(executor, (stage, task))[0] is stage
                     self.runs.append((stage.name, task))
-                case s.Stop(executor):
+                case effects.Stop(executor):
                     self.running.pop(executor, None)
                     del self.node_of[executor]
-                case s.Failed(_, error):
+                case effects.Failed(_, error):
                     self.errors.append(error)
 
     def finish(self, executor, made=None):
@@ -137,7 +138,9 @@ def test_a_release_deletes_both_copies_and_one_that_comes_late():
     world.scheduler.withdraw("feed")
     world.scheduler.release(world.last, 3)
     world.scheduler.copied("late", world.last, 3, output())
-    assert [each.node for each in world.scheduler.decide(world.now) if isinstance(each, s.Discard)] == nodes
+    assert [
+        each.node for each in world.scheduler.decide(world.now) if isinstance(each, effects.Discard)
+    ] == nodes
     assert 3 not in world.last.seconds
 
 
@@ -166,12 +169,16 @@ def test_an_offered_output_must_match_its_record():
 def test_only_crashes_are_counted(crash):
     world = World(nodes=1, slots=1)
     world.scheduler.demand("query", world.scan, [0])
-    for _ in range(3 * s.MAX_CRASHES):
+    for _ in range(3 * attempts.MAX_CRASHES):
         world.decide()
         for executor in list(world.running):
             world.scheduler.executor_gone(executor, crash)
             world.hire("n0")
-    assert len(world.runs) >= 3 * s.MAX_CRASHES if crash is None else len(world.runs) == s.MAX_CRASHES
+    assert (
+        len(world.runs) >= 3 * attempts.MAX_CRASHES
+        if crash is None
+        else len(world.runs) == attempts.MAX_CRASHES
+    )
     assert [type(error) for error in world.errors] == ([WorkerCrashedError] if crash else [])
 
 
@@ -213,7 +220,7 @@ def test_what_a_stopped_attempt_may_have_stored_is_deleted(is_stopped_first):
     [second], task = world.running.keys() - {slow}, world.running[slow][1]
 
     def discarded():
-        return {each.node for each in scheduler.decide(now) if isinstance(each, s.Discard)}
+        return {each.node for each in scheduler.decide(now) if isinstance(each, effects.Discard)}
 
     if is_stopped_first:
         scheduler.stop_rivals(second, now)

@@ -13,8 +13,8 @@ from weakref import WeakKeyDictionary
 
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
+from drumline.data.scheduler import effects as decisions
 from drumline.data.scheduler import running
-from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, spared_for_gangs, useful_slots
 from drumline.data.scheduler.cramped import CrampedNodes
 from drumline.data.scheduler.evacuation import Evacuation
@@ -22,6 +22,7 @@ from drumline.data.scheduler.executor_leases import ExecutorLeases
 from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.rivals import Rivals, Runner
+from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
 from drumline.errors import ActorDiedError, ClusterUnavailableError, Error, WorkerCrashedError
@@ -101,7 +102,7 @@ class Engine:
 
     def __init__(self, session: Session) -> None:
         self.session = session
-        self.scheduler = decisions.Scheduler(session.health)
+        self.scheduler = Scheduler(session.health)
         self.query_numbers = itertools.count()
         self.reader = ObjectReader(session.key)  # Unlike the session's store, it depends on no one node.
         session.at_close.callback(self.reader.close)
