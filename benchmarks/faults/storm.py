@@ -274,7 +274,7 @@ def run(case: str, data: Path, args: argparse.Namespace) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--case", action="append", choices=CASES, help="by default, all of them")
+    parser.add_argument("--case", action="append", choices=["clean", *CASES], help="by default, all of them")
     parser.add_argument("--seconds", type=float, default=300, help="of a clean run, roughly")
     parser.add_argument("--gb", type=float, default=2, help="of logs")
     parser.add_argument("--memory", default="16MB", help="of each store")
@@ -283,19 +283,25 @@ def main() -> None:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--data", type=Path, default=Path("data"), help="where generated logs are kept")
     parser.add_argument("--logs", type=Path, help="a folder for each case's output and events")
+    parser.add_argument(
+        "--clean", type=Path, help="a file that keeps the clean run's figures for the next use"
+    )
     args = parser.parse_args()
     data, failed = nightly_logs(args.data, args.gb, 0), []
-    print_figures(clean := run("clean", data, args))
+    is_known = args.clean and args.clean.exists()
+    print_figures(clean := json.loads(args.clean.read_text()) if is_known else run("clean", data, args))
     if "error" in clean:
         sys.exit("the clean run failed")
-    for case in args.case or CASES:
+    if args.clean:
+        args.clean.write_text(json.dumps(clean))
+    for case in (each for each in args.case or CASES if each != "clean"):
         figures = run(case, data, args)
         if figures["went_back"] or figures.get("weights") != clean["weights"]:
             failed.append(case)
         else:
+            if later := figures.pop("later_steps_per_s", None):
+                figures["pace_after_20_s"] = later / clean["later_steps_per_s"]
             figures["pace"] = clean["total_s"] / figures["total_s"]
-        if later := figures.pop("later_steps_per_s", None):
-            figures["pace_after_20_s"] = later / clean["later_steps_per_s"]
         print_figures(figures)
     if failed:
         sys.exit(

@@ -36,18 +36,19 @@ def tally(frame: pl.DataFrame) -> pl.DataFrame:
     return frame.select(rows=pl.len(), keys=pl.col("key").n_unique(), ids=ID.sum()).cast(pl.Int64)
 
 
-def count_reducers_reads() -> Counter[bool]:
-    """Will hold the reducers' shares of input, by whether those lay on another node."""
-    shares, locate = Counter[bool](), Engine._locate_inputs
+def count_attempts() -> tuple[Counter[bool], Counter]:
+    """Will hold the reducers' shares of input, by whether those lay on another node, and each task's runs."""
+    shares, runs, locate = Counter[bool](), Counter(), Engine._locate_inputs
 
     def counting(engine, worker, work, index):
+        runs[work.stage.group, index] += 1
         for stage, tasks in work.stage.needs[index].spans if "map_batches" in work.stage.name else ():
             for task in tasks:
                 shares[stage.holders[task] != worker.node.id] += 1 / len(tasks)
         return locate(engine, worker, work, index)
 
     Engine._locate_inputs = counting
-    return shares
+    return shares, runs
 
 
 class Watch(threading.Thread):
@@ -93,7 +94,7 @@ def main() -> None:
     count = int(args.gb * 1e9) // ROW_BYTES // KEY_ROWS * KEY_ROWS
     sizes.bucket_count, sizes.first_pass_buckets = lambda *_: sizes.MAX_BUCKETS, lambda *_: args.buckets
     Engine._should_compress = lambda _: True  # As between machines.
-    reads = count_reducers_reads()
+    reads, runs = count_attempts()
     with local_cluster(args.nodes, args.slots, args.memory):
         stages = dl.connect().progress.stages
         (watch := Watch(stages, args.lose)).look()
@@ -113,6 +114,7 @@ def main() -> None:
     figures |= {"nodes_cpu_s": sum(map(used.pop, watch.nodes)), "workers_cpu_s": sum(used.values())}
     figures |= {"peak_gb": watch.peak_bytes / 1e9, "spilled_gb": watch.spilled_bytes / 1e9}
     figures["sent_twice"] = reads[True] / reads.total()
+    figures["tasks_run_twice"] = runs.total() / len(runs) - 1
     print_figures(figures | {"maps_redone": stages[0].redone_tasks / stages[0].tasks})
 
 
