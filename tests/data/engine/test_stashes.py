@@ -8,8 +8,11 @@ from polars.testing import assert_frame_equal
 
 import drumline as dl
 from drumline.data.planner import query, sizes
+from drumline.data.scheduler import scheduler as decisions
 from drumline.data.scheduler import stashes
-from tests.simulation.shuffles import STORM, Night, Shape, without_stashes
+from drumline.data.scheduler.executors import engine_of
+from drumline.runtime.session.connecting import current_session
+from tests.simulation.shuffles import STORM, Night, Shape, without_reserves, without_stashes
 
 c = pl.col
 TWO_PASSES = {"FRAME_BYTES": 2**15, "BLOCK_BYTES": 2**14, "second_pass_bytes": lambda size: 2**20}
@@ -131,7 +134,7 @@ def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape):
         assert night.run(600)
         night.scheduler.withdraw("query")
         night.decide()
-        assert not night.scheduler.stashes.on()
+        assert all(stage.stashes[task].only_from for stage, task in night.scheduler.stashes.on())
 
 
 def test_its_reducers_would_hardly_ever_run_without_stashes():
@@ -142,3 +145,50 @@ def test_its_reducers_would_hardly_ever_run_without_stashes():
     assert reducers_run() >= STORM.buckets
     with without_stashes():
         assert not reducers_run()
+
+
+@pytest.mark.parametrize("name", ["by key", "groups", "sort", "join"])
+def test_a_reducers_output_is_made_again_without_the_maps_of_its_node(name, connected, monkeypatch):
+    make, tiny = QUERIES[name]
+    for key, value in tiny.items():
+        monkeypatch.setattr(sizes, key, value)
+    expected, session = make().collect(), current_session()
+
+    async def lose_a_node(engine):
+        scheduler = engine.scheduler
+        [last] = (each for each in engine._stages.values() if each.needs[0].buckets)
+        home = last.holders[0]
+        maps = [(stage, task) for stage, task in scheduler.held_by(home) if stage in last.inputs]
+        own = [task for task, holder in enumerate(last.holders) if holder == home]
+        while maps and not all(task in last.stashes for task in own):
+            await asyncio.sleep(0.01)
+        scheduler._awaited["never"] = set(maps)
+        scheduler.outputs_lost(home, [*maps, *((last, task) for task in own)])
+        scheduler.demand("test", last, own)
+        engine.wake()
+        while last.missing:
+            await asyncio.sleep(0.01)
+        scheduler.withdraw("test")
+        scheduler.stop_awaiting("never")
+
+    async def start():
+        engine = engine_of(session)
+        monkeypatch.setattr(decisions, "at_risk", lambda _: list(engine._stages.values()))
+        return engine
+
+    monkeypatch.setattr(stashes, "RESERVE_SHARE", 1)
+    monkeypatch.setattr(decisions, "IDLE_S", 60)
+    engine, rows = session.run(start()), make().materialize()
+    session.run(lose_a_node(engine))
+    assert_frame_equal(rows.collect(), expected)
+    del rows
+    connected.wait_for_status(lambda status: not any(node["store_bytes"] for node in status["nodes"]))
+
+
+def test_reserves_spare_a_night_its_rounds_of_maps():
+    def seconds():
+        return sum(Night(STORM._replace(maps=128, map_s=9), seed, every_s=10).run(600) for seed in range(3))
+
+    with without_reserves():
+        before = seconds()
+    assert seconds() < 0.8 * before

@@ -54,9 +54,10 @@ class Locations:
         }
         return replace(self, stashed=stashed)
 
-    def unstashed(self) -> Self:
-        """Without the lost outputs too."""
+    def unstashed(self, source: str | None) -> Self:
+        """Without the lost outputs too, and with a `source`, without those elsewhere."""
         outputs = [each for each in self.outputs if each.source and each.key not in self.stashed]
+        outputs = [each for each in outputs if source in (None, each.source)]
         return replace(self, outputs=outputs, stashed={})
 
     def cut(self, start: int, stop: int) -> Self:

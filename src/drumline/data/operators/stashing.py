@@ -20,14 +20,14 @@ from drumline.protocol.store_messages import Keep
 from drumline.storage import buckets
 
 
-def stash(context: Context, start: int, stop: int) -> list[StashObject]:
+def stash(context: Context, start: int, stop: int, source: str | None = None) -> list[StashObject]:
     """These buckets of all stored outputs in the task's tables, but for those that it has stashed before."""
     made: list[StashObject] = []
     names: list[str] = []
     with ExitStack() as undo:
         undo.callback(context.store.delete, names)
         for group in context.task.shared:
-            maps = locations_of(context, group).unstashed()
+            maps = locations_of(context, group).unstashed(source)
             index = maps.find(context.store, start, stop)
             keys, data = list(index), maps.fetch(context.store, index)
             for run in sizes.runs([buckets.data_range(index[key])[1] for key in keys], sizes.BLOCK_BYTES):

@@ -47,6 +47,7 @@ class Attempts(Holdings):
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._is_queue_behind = False
+        self._detours: set[TaskId] = set()  # Being made again, away from a slow store that has them.
 
     # What happened to executors.
 
@@ -96,6 +97,7 @@ class Attempts(Holdings):
         if (state := self._executors.get(executor)) is None or not state.tasks:
             return
         stage, task = state.tasks[0]
+        is_detour = (stage, task) in self._detours
         self._stragglers.finished(stage, state.node, (now - state.since) / state.batch_size)
         self._end_attempt(executor, now)
         setbacks = stage.setbacks.pop(task, [])
@@ -108,8 +110,12 @@ class Attempts(Holdings):
             if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
                 side.copies.append(state.node)
         is_first = stage.outputs[task] is None
-        if task not in stage.missing:
+        if is_detour and task not in stage.missing and output == stage.outputs[task]:
+            self.copied(state.node, stage, task, output)
+            self._swap(stage, task)
+        elif is_detour or task not in stage.missing:  # A detour's may have been deleted, as it was read.
             self._effects.append(Discard(state.node, stage, task, output))
+            self._requeue([(stage, task)])
         elif stage.record(task, output):
             self._move(stage, task, state.node if output.size else NOWHERE)
             self._discard_abandoned(stage, task)
@@ -189,7 +195,10 @@ class Attempts(Holdings):
                 site.node = None  # Or its tasks would be scattered, and every later loss would take some.
         self.seconds_lost(node)
         self.outputs_lost(node, held := self.held_by(node))
-        for stage in {stage for stage, task in held if task in stage.missing}:
+        self._detours.difference_update(held)
+        for stage, task in (lost := list(filter(is_missing, held))):
+            stage.lost.add(task)
+        for stage in {stage for stage, _ in lost}:
             stage.losses += 1
         self.drop_stashes(self.stashes.on(node))
         if is_awaited and held:
@@ -263,6 +272,7 @@ class Attempts(Holdings):
         self._running[state.node] -= 1
         if not self._attempts[task]:
             del self._attempts[task]
+            self._detours.discard(task)
 
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))

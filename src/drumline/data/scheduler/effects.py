@@ -22,6 +22,7 @@ class FillStash(NamedTuple):
     executor: str
     stage: Stage
     task: int
+    only_from: str | None = None
 
 
 class DiscardStash(NamedTuple):

@@ -129,6 +129,7 @@ class Engine:
 
     def open(self, work: Work) -> None:
         self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
+        work.stage.is_pure = not work.has_function
         self.scheduler.open(work.stage)
         shown = self.session.progress.stages
         shown.append(work.progress)
@@ -174,12 +175,12 @@ class Engine:
             match effect:
                 case decisions.RunTask(executor, stage) if executor in batches:
                     self._run(executor, self._work[stage.group], batches.pop(executor))
-                case decisions.FillStash(executor, stage, task):
+                case decisions.FillStash(executor, stage, task, only_from):
                     worker = self._workers[executor]
                     located = self._locate_spans(
                         worker, self._work[stage.group], task, stage.needs[task].spans
                     )
-                    self.session.spawn(self._fill_stash(executor, worker, stage, *located))
+                    self.session.spawn(self._fill_stash(executor, worker, stage, *located, only_from))
                 case decisions.DiscardStash(node, objects):
                     self.session.collector.delete(node, [each.name for each in objects])
                 case decisions.Stop(executor):
@@ -357,13 +358,16 @@ class Engine:
         await self.stores.read_failed(error, node)
 
     async def _fill_stash(
-        self, executor: str, worker: _Worker, stage: Stage, task: Task, tables: _Tables
+        self, executor: str, worker: _Worker, stage: Stage, task: Task, tables: _Tables, only_from: str | None
     ) -> None:
         objects, buckets = None, stage.needs[task.index].buckets
         assert buckets
+        source = only_from and self.stores.address(only_from)
         try:
             await self._add_tables(worker.node.id, task, tables)
-            objects = await worker.actor.stash.remote(pickle.dumps((task, buckets.start, buckets.stop), 5))
+            objects = await worker.actor.stash.remote(
+                pickle.dumps((task, buckets.start, buckets.stop, source), 5)
+            )
         except UnreadableError as error:
             await self._read_failed(error, worker.node.id, stage, [task])
         except Exception:  # If the cause lasts, the task itself will meet it.

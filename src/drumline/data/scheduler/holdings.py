@@ -83,7 +83,7 @@ class Holdings:
 
     def drop_outputs(self, stage: Stage) -> None:
         """Like `release` for all its tasks, but the caller deletes the objects."""
-        stage.copies, stage.seconds = [], {}
+        stage.copies, stage.seconds, stage.lost = [], {}, set()
         self.drop_stashes([(stage, task) for task in stage.stashes])
         for task, holder in enumerate(stage.holders):
             if holder:
@@ -112,10 +112,11 @@ class Holdings:
             if output := stage.outputs[task]:
                 self._effects.append(Discard(node, stage, task, output))
 
-    def drop_seconds(self, stage: Stage, unless_held_by: Collection[str]) -> None:
-        for task in list(stage.seconds):
+    def drop_seconds(self, stage: Stage, unless_held_by: Collection[str], kept: Collection[int] = ()) -> None:
+        for task in [task for task in stage.seconds if task not in kept]:
             if (output := stage.outputs[task]) and stage.holders[task] not in unless_held_by:
                 self._effects.append(Discard(stage.seconds.pop(task), stage, task, output))
+                self._changed[stage].append(task)
 
     def drop_stashes(self, tasks: Iterable[TaskId]) -> None:
         for task in tasks:
@@ -222,6 +223,7 @@ class Holdings:
         if holder and output:
             self._discard_abandoned(stage, task)
             stage.abandoned.pop(task, None)
+            self.drop_stashes([(stage, task)])
             self._move(stage, task, None)
             self._effects.append(Discard(holder, stage, task, output))
             if second := stage.seconds.pop(task, None):

@@ -41,10 +41,12 @@ class ReadyQueue:
         awaited: Container[TaskId] = (),
         staffed: Container[str] = (),
         is_urgent: bool = False,
+        ahead: Sequence[tuple[Stage, Sequence[int]]] = (),
     ) -> None:
         """The `awaited` outputs may yet come back, so neither they nor their inputs are made.
 
         Tasks are left to the `staffed` nodes that they suit. If it `is_urgent`, they are not left far behind.
+        What is made `ahead` of any demand comes last.
         """
         self._staffed, self._is_urgent = staffed, is_urgent
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
@@ -52,6 +54,7 @@ class ReadyQueue:
         self.retries: list[TaskId] = []  # Ready tasks with setbacks. Not every node suits them.
         self._running, self._awaited, self._window = running, awaited, window
         self._cursors = deque((owner, stage, iter(tasks)) for owner, (stage, tasks) in demands.items())
+        self._ahead = [(stage, task) for stage, tasks in ahead for task in tasks]
         self._seen: set[Blocker] = set()
         self._blocked: dict[Blocker, list[_Entry]] = defaultdict(list)
         self._gaps: Counter[Several] = Counter()  # How many outputs each blocker lacks.
@@ -89,6 +92,9 @@ class ReadyQueue:
     def fill(self) -> None:
         while self._cursors and self._ready_count < self._window:
             self._advance()
+        while self._ahead and not self._cursors:
+            if (task := self._ahead.pop())[1] in task[0].missing and not blockers_of(task):
+                self._visit(task)
 
     def take(self, node: str, may_steal: bool, only: Stage | None = None) -> TaskId | None:
         """A task whose input is on that node or nowhere in particular, unless another has waited long."""

@@ -1,15 +1,18 @@
 """Decides what runs where, and what to make again. No I/O: events come in, and `decide` gives effects."""
 
+import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from drumline.data.scheduler.attempts import Attempts
+from drumline.data.scheduler.detours import is_held_up, slow_inputs
 from drumline.data.scheduler.effects import Changed, Effect, Failed, FillStash
 from drumline.data.scheduler.holdings import is_missing
 from drumline.data.scheduler.placement import PlacementPolicy
 from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
 from drumline.data.scheduler.stage import Stage, TaskId
+from drumline.data.scheduler.stashes import at_risk
 from drumline.data.scheduler.stragglers import is_long, patience_s
 from drumline.runtime.nodes.health import NodeHealth
 
@@ -48,6 +51,8 @@ class Scheduler(Attempts):
         self._measured_at = 0.0  # When a stage last ran that others may follow.
         self._overdue: list[TaskId] = []
         self._at_risk: list[TaskId] = []  # Tasks that idle slots run a second time, without being late.
+        self._exposed: list[Stage] = []  # They get reserves, and their lost maps are made ahead of demand.
+        self._slow_inputs: dict[TaskId, list[TaskId]] = {}  # By reader, until it has a backup.
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
 
     @property
@@ -81,11 +86,16 @@ class Scheduler(Attempts):
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
         may_stop = not (self._held_back or self._seeks_other_node)
+        avoided = {each for inputs in self._slow_inputs.values() for each in inputs}
         for executor, state in list(self._executors.items()):
             if not state.tasks:
                 if now - state.since > idle_s and may_stop and len(self._idle) > wanted and not state.queue:
                     self._stop(executor)
-            elif (stage := state.tasks[0][0]) not in self._stages or not any(map(is_missing, state.tasks)):
+            elif (stage := state.tasks[0][0]) not in self._stages or not (
+                state.tasks[0] in avoided
+                if state.tasks[0] in self._detours
+                else any(map(is_missing, state.tasks))
+            ):
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
                     self._stragglers.observe(stage, state.node, (now - state.since) / state.batch_size)
@@ -107,10 +117,24 @@ class Scheduler(Attempts):
         if self._quiet:
             behind.update(each for each, state in self._executors.items() if state.node in self._quiet)
         self._overdue = [task for task, by in self._attempts.items() if by[-1] in behind] if behind else []
+        self._slow_inputs = {
+            task: inputs for task, inputs in self._slow_inputs.items() if task in self._attempts
+        }
+        if self._idle:
+            self._slow_inputs = slow_inputs(self._held_up(now)) | self._slow_inputs
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}
         self._at_risk = self._worth_doubling(running, now)
+
+    def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:
+        for state in self._executors.values():
+            for stage, task in filter(is_missing, state.tasks[:1]):
+                if (
+                    is_held_up(stage, (now - state.since) / state.batch_size)
+                    and state.node not in self._quiet
+                ):
+                    yield (stage, task), state.node
 
     def _worth_doubling(self, running: set[Stage], now: float) -> list[TaskId]:
         """A loss would have a long task begin again, and a gang waits for a repair's slowest tasks."""
@@ -132,6 +156,8 @@ class Scheduler(Attempts):
         queue, self._seeks_other_node = self._current_queue(), False
         if queue.retries and self._idle:
             self._retry(queue, now)
+        if self._slow_inputs:
+            self._take_detours(queue, now)
         if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
             racing = self._running.total() - len(self._attempts)
             most = self.slots // RACING_SHARE + 1
@@ -170,6 +196,27 @@ class Scheduler(Attempts):
         self._changed, self._effects = defaultdict(list), []
         return effects
 
+    def _take_detours(self, queue: ReadyQueue, now: float) -> None:
+        """Second copies stand in for slow inputs, or idle slots make them again. Then readers get backups."""
+        unfit = self.cramped | self._stragglers.slow
+        for reader, inputs in list(self._slow_inputs.items()):
+            if not (is_missing(reader) and self._stages.issuperset(stage for stage, _ in [reader, *inputs])):
+                continue
+            for stage, task in (each for each in inputs if each[1] not in each[0].detoured):
+                if not (holder := stage.holders[task]) or self._swap(stage, task):
+                    stage.detoured.add(task)
+                elif not (queue.has_ready or (stage, task) in self._attempts or blockers_of((stage, task))):
+                    nodes = ((each, self._executors[each].node) for each in self._idle)
+                    if fit := next(
+                        (each for each, node in nodes if node != holder and node not in unfit), None
+                    ):
+                        stage.detoured.add(task)
+                        self._detours.add((stage, task))
+                        self._start(fit, (stage, task), now)
+            is_turned = all(at in stage.detoured and (stage, at) not in self._detours for stage, at in inputs)
+            if is_turned and not self._race([reader], now):
+                del self._slow_inputs[reader]
+
     def _double(self, now: float) -> None:
         """The newest first, since those have the longest to go."""
         free = self.slots - self._running.total() - self.slots // FREE_SHARE
@@ -179,18 +226,22 @@ class Scheduler(Attempts):
     def _fill_stashes(self, queue: ReadyQueue) -> None:
         """Once for each tick, and only with executors that have nothing else to do."""
         if self.is_idle:
-            self.drop_stashes(self.stashes.on())
-        if not (self._may_stash and self._idle and queue.waiting):
+            self.drop_stashes(each for each in self.stashes.on() if not each[0].stashes[each[1]].only_from)
+        if not (self._may_stash and self._idle and (queue.waiting or self._exposed)):
             return
         self._may_stash, idle = False, defaultdict(list)
         for executor in self._idle:
             if (node := self._executors[executor].node) not in self.cramped:
                 idle[node].append(executor)
-        for executor, task in self.stashes.begin(queue.held_up_by_losses(), idle, self._staffed):
+        stashes = self.stashes.begin(queue.held_up_by_losses(), idle, self._staffed) if queue.waiting else ()
+        reserves = (
+            self.stashes.begin_reserves(stage, idle) for stage in self._exposed if stage in self._stages
+        )
+        for executor, task in itertools.chain(stashes, *reserves):
             del self._idle[executor]
             self._executors[executor].queue = queue
             self._note_visit(self._executors[executor].node, task)
-            self._effects.append(FillStash(executor, *task))
+            self._effects.append(FillStash(executor, *task, self.stashes.begun[executor][1].only_from))
 
     def _take(
         self,
@@ -247,7 +298,12 @@ class Scheduler(Attempts):
     def _new_queue(self) -> ReadyQueue:
         is_urgent = self._feeds_gang()
         awaited = () if is_urgent else set().union(*self._awaited.values())
-        return ReadyQueue(self._demands, self._attempts, 2 * self.slots, awaited, self._staffed, is_urgent)
+        unfinished = (stage for stage, _ in self._demands.values() if stage.unknown or stage.lost)
+        self._exposed = [] if self.cramped else list(at_risk(unfinished))
+        maps = (each for stage in self._exposed for each in stage.inputs if each.object_bounds and each.lost)
+        ahead = [(each, sorted(each.lost)) for each in sorted(set(maps), key=lambda each: each.group)]
+        window = 2 * self.slots
+        return ReadyQueue(self._demands, self._attempts, window, awaited, self._staffed, is_urgent, ahead)
 
     def _policy_in_force(self) -> PlacementPolicy | None:
         """A policy leaves executors idle, so it applies only while no other demand has work for them."""
@@ -295,7 +351,7 @@ class Scheduler(Attempts):
 
     def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
         """Give each one more attempt, on another node. Returns those that still wait for one."""
-        waiting = []
+        waiting, coming = [], self._detours.difference(self._overdue) if self._detours else self._detours
         for task in tasks:
             stage, index = task
             attempts = self._attempts.get(task, [])
@@ -303,7 +359,8 @@ class Scheduler(Attempts):
                 continue
             if any(now <= self._executors[each].alone_until for each in attempts):
                 continue
-            if not self._idle or (rival := self._rival_for(task)) is None:
+            is_early = not coming.isdisjoint(self._slow_inputs.get(task, ()))
+            if is_early or not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
             elif not blockers_of(task):
                 self._start(rival, task, now, self._executors[attempts[-1]].backups + 1)

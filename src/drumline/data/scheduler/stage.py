@@ -1,5 +1,6 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
+import math
 from array import array
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Sequence
@@ -49,11 +50,12 @@ class Rest(NamedTuple):
 
 
 class Stash(NamedTuple):
-    """What has been fetched for a task that has yet to run."""
+    """What has been fetched for a task that has yet to run, or to run again."""
 
     node: str
     rests: list[Rest]  # One for each of the task's `spans`.
     objects: list[StashObject]
+    only_from: str | None = None  # For a reserve: the node that has the task's output.
 
 
 class Buckets(NamedTuple):
@@ -98,6 +100,7 @@ class Stage:
         self.seconds: dict[int, str] = {}  # By task: another node that has its objects.
         self.stashes: dict[int, Stash] = {}  # By task.
         self.losses = 0  # Of nodes that had the only copy of an output.
+        self.lost: set[int] = set()  # Those of `missing` that went with a node.
         self.abandoned: dict[int, set[str]] = {}  # By task: nodes where an attempt at it was stopped.
         self.visited: set[str] = set()  # Nodes that may hold objects of the group.
         self.version = 0  # Rises whenever a holder changes.
@@ -108,10 +111,13 @@ class Stage:
         self.object_bounds: Sequence[int] = ()
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
+        self.calm_s = math.inf  # The lowest median that those have had, once they were several.
         # By task that has not finished since.
         self.setbacks: dict[int, list[Setback]] = {}
         self.runs_singly = False  # Since a setback, as a batch does not show which task is the culprit.
         self.writes_files = False  # A user's function in it has written something.
+        self.is_pure = False  # It calls none of the user's functions.
+        self.detoured: set[int] = set()  # Tasks whose readers have been turned from a slow store, once each.
         self.used_up: set[int] = set()  # Tasks of whose outputs all that the last stage makes is stored.
         self.is_spare = False  # Its outputs are read again only if something is lost.
         # Summaries of the outputs. A pass over millions of parts would keep the cluster waiting for seconds.
@@ -195,6 +201,7 @@ class Stage:
             self.missing.add(task)
         else:
             self.missing.discard(task)
+            self.lost.discard(task)
 
 
 def _contents(output: Output) -> Output:
