@@ -22,6 +22,7 @@ from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query
 from drumline.data.planner.record import version_of
 from drumline.data.planner.shuffles import ShufflePlanner
+from drumline.data.scheduler.next_rows import NextRowCopies
 from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
 from drumline.data.stored_block import Block, Blocks
@@ -85,6 +86,7 @@ class BlockStream(Query):
         self._ahead: Sequence[int] = ()
         self._evenly = self._keeps_all = False
         self._second_copies: SecondCopies | None = None
+        self._next_rows: NextRowCopies | None = None
         self._no_room_until_s = 0.0
         self.may_keep_all = True  # If not, each epoch must have its partitions made anew.
         self._writer = record.RecordWriter(self.saved, self.stages)
@@ -146,6 +148,8 @@ class BlockStream(Query):
         """From now on, have each stored partition copied to another node, in the background."""
         if self._stage is None or self._second_copies or self._closed:
             return
+        if self._next_rows:
+            self._next_rows.close()
         self._second_copies = SecondCopies(self.engine, self._stage)
         self.on_change(self._second_copies.on_change)
 
@@ -168,6 +172,12 @@ class BlockStream(Query):
             self.keep_second_copies()
         else:
             self._no_room_until_s = training_s + NO_ROOM_RETRY_S
+
+    def copy_next_rows(self, window: int, has_lost_node: bool) -> None:
+        """Call it about every second, with how many of the wanted partitions are being read."""
+        if self._stage is not None and not (self._second_copies or self._closed):
+            self._next_rows = self._next_rows or NextRowCopies(self.engine, self._stage)
+            self._next_rows.follow(self._wanted, window, has_lost_node)
 
     def lacks_made_rows(self) -> bool:
         """Whether a wanted partition that was made once is not stored now."""
@@ -217,8 +227,8 @@ class BlockStream(Query):
         """Frees its executors and objects."""
         if self._starting:
             self._starting.cancel()
-        if self._second_copies:
-            self._second_copies.close()
+        for copies in filter(None, (self._second_copies, self._next_rows)):
+            copies.close()
         self.warn_of_bad_records()
         self.watchers.clear()
         super().close()

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from drumline.data.scheduler.capacity import spared_for_gangs
 from drumline.data.scheduler.executors import Engine
@@ -37,7 +37,8 @@ class SecondCopies:
     The scheduler records the copies. They are only a shortcut, since lineage can make any output again.
     """
 
-    def __init__(self, engine: Engine, stage: Stage) -> None:
+    def __init__(self, engine: Engine, stage: Stage, only: Collection[int] | None = None) -> None:
+        self.only = only  # The tasks whose outputs it copies, if not all.
         self._engine, self._stage, self._session = engine, stage, engine.session
         self._waiting: dict[str, OrderedDict[int, int]] = {}  # By holder: tasks, and their places in line.
         self._queued = 0
@@ -45,7 +46,7 @@ class SecondCopies:
         self._closed = self._has_warned = False
         self._near: dict[str, set[str]] = {}  # By node, those whose outputs it does not copy.
         self._stop_watching_nodes = self._session.on_nodes(self._on_nodes)
-        self.on_change(range(len(stage.needs)))
+        self.on_change(range(len(stage.needs)) if only is None else only)
 
     def close(self) -> None:
         """Copies that are under way go on, so that the scheduler hears of them and has them deleted."""
@@ -54,12 +55,15 @@ class SecondCopies:
 
     def on_change(self, tasks: Iterable[int]) -> None:
         for task in () if self._closed else tasks:
-            if (holder := self._stage.holders[task]) and task not in self._stage.seconds:
+            if (holder := self._stage.holders[task]) and self._lacks_copy(task):
                 self._waiting.setdefault(holder, OrderedDict()).setdefault(task, self._queued)
                 self._queued += 1
         for node in self._session.nodes.keys() - self._busy if self._waiting else ():
             self._busy.add(node)
             self._session.spawn(self._keep_copying(node))
+
+    def _lacks_copy(self, task: int) -> bool:
+        return task not in self._stage.seconds and (self.only is None or task in self.only)
 
     def _on_nodes(self, joined: list[NodeInfo], died: list[NodeInfo]) -> None:
         self._near.clear()
@@ -72,7 +76,7 @@ class SecondCopies:
                 await asyncio.sleep(RETRY_S)
                 continue
             holder, task = taken
-            if self._stage.holders[task] == holder and task not in self._stage.seconds:
+            if self._stage.holders[task] == holder and self._lacks_copy(task):
                 pause_s = await self._copy(task, holder, node)
                 self.on_change([task])
                 await asyncio.sleep(pause_s)
@@ -83,7 +87,8 @@ class SecondCopies:
         nodes, gangs, stage = self._session.nodes, self._session.health.gang_nodes.values(), self._stage
         if self._has_warned or not any(node in gang for gang in gangs):
             return False
-        spared = spared_for_gangs(nodes, gangs, 2 * stage.usual_bytes * len(stage.needs))
+        count = 2 * len(stage.needs) if self.only is None else len(self.only)
+        spared = spared_for_gangs(nodes, gangs, stage.usual_bytes * count)
         others = nodes.keys() - spared - self._session.health.avoided - set(self._session.drains.nodes)
         has_zones = len({each.zone for each in nodes.values()}) > 1
         return (

@@ -56,6 +56,7 @@ class PrefetchPolicy:
         self.may_keep_all = True  # If not, every epoch is treated like a last one.
         self._released: tuple[Sequence[int], int] = (), 0  # An epoch's order, and how much of it.
         self._wanted: list[int] = []
+        self.window_length = 0  # Of the slowest reader's, in partitions. The demand begins with it.
 
     def workers_in(self, epoch: int) -> int:
         """The size of the gang that began the epoch, which settles its plan."""
@@ -135,6 +136,7 @@ class PrefetchPolicy:
         if window == len(plan.windows) and self.needs_turn:
             return None, []
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
+        self.window_length = self._needed(slowest, plan.epoch) - start
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         read_again &= self.may_keep_all

@@ -330,7 +330,7 @@ class RowService:
         self._stream.even_out(not (once or self._prefetch.starved))
         if self.has_replicas:
             self._stream.keep_second_copies()
-        elif once is False and self._weighing is None:
+        elif once is not None and self._weighing is None:
             self._weighing = asyncio.create_task(self._weigh_second_copies())
         if self._prefetch.starved != self._starved:
             self._starved = self._prefetch.starved
@@ -339,7 +339,9 @@ class RowService:
     async def _weigh_second_copies(self) -> None:
         began = self._loop.time()
         async for _ in every(WEIGHING_INTERVAL_S):
-            await self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
+            self._stream.copy_next_rows(self._prefetch.window_length, self._has_lost_node)
+            if not self._prefetch.is_read_once:
+                await self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
 
     def _answer(self) -> None:
         for (answer, reader, row, resizes), (epoch, _) in self._waiting.take_ready():
