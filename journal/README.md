@@ -80,6 +80,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [The shuffle at a terabyte: two passes, compressed](two-pass-shuffle.md)
 - [The shuffle at 40 TB: bucket by bucket](shuffle-by-bucket.md)
 - [A shuffle that goes on without copies](stashes.md)
+- [Reading around a slow store](detours.md)
+- [Copying only the rows that a gang reads next](next-rows.md)
 - [Packing a shuffle's pieces by bits](bit-packing.md)
 - [After the shuffle: local tasks, few groups and the driver](after-the-shuffle.md)
 - [The object store: who gives way when it is full](object-store.md)

@@ -47,7 +47,8 @@ Drawing from those tasks' times gives 16.0 s with one attempt and 11.5 s with tw
 A stage is no longer copied once all that is made from it has two copies, and short stores drop its second copies. With a loss every 10 s, the stages before the rows had 790 copies before, and 406 after, none of them during training.
 
 A join of 16 million clicks, a third of them on one key, gave 732 MB of rows to a gang, on four nodes with 64 MB stores. With copies forced on, the peak was 1.64 times the rows at 48555ec5 and 1.30 now, falling to 1.11. A clean run took 0.84.
-Each is one run. These rows compress well. A join whose rows do not will still hold its shuffled inputs, the scattered rows and the blocks, and the 1.8 times that was seen on 150 nodes was not reproduced.
+Each is one run. These rows compress well. A join whose rows do not will still hold its shuffled inputs, the scattered rows and the blocks, as `benchmarks/faults/room.py` shows. With 0.5 GB on four nodes of 48 MB, its peak was 1.55 times the rows for one epoch and 2.38 for two, or 2.61 and 3.46 with copies.
+**The targets of 1.5 and 2.5 are missed.** The join's inputs are 0.55 and the scatter 1.0, and without either one lost machine has all input read again. Rows that are kept for later epochs add 1.0, and [only where there is room](room.md).
 
 ## A clean run
 

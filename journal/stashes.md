@@ -55,10 +55,25 @@ Before it, and without stashes, one seed had not ended after 1,000 s. Seeds diff
 
 Our first two runs of these cases had copies after all: the setting was made in the script, and the stored call ran in another process.
 
+## Reserves
+
+**A machine takes its reducers' outputs and the maps that they need together.** So each loss of a segment cost a round of maps, 7 to 10 s, and the next loss came as that ended. The job plans six stages one after another, and each waited one or two such rounds.
+
+Once a shuffle has twice lost only copies, another node stashes just the parcels that each finished reducer read from its own node. That is one part in as many as there are nodes. Lost maps are made again ahead of any demand, and the reserves follow them.
+A single loss then needs no map before its reducers. Neither half helps alone: without the first the lost node's own maps are missing, and without the second those of earlier losses.
+
+| Simulated seconds: the median and the worst of 11 seeds | A loss every 10 s | 5 s | 3 s |
+|---|---|---|---|
+| The storm's shape, without reserves | 39, 40 | 63, 74 | 105, 165 |
+| With them | 32, 32 | 50, 60 | 81, 108 |
+| With 128 maps of 9 s, without | 82, 110 | 91, 130 | 119, 222 |
+| With them | 52, 71 | 73, 91 | 101, 143 |
+| With them, and without doubling | 62, 72 | 92, 127 | 134, 212 |
+
+The most that was stashed at once did not change. In `no-room-10` with `--seconds 90 --gb 0.5`, at a load of about 37, the first step came after 112 s without them and 55 s with them, and the job took 188 and 142 s.
+Each is one run, and both had the same bits. The second had three restarts and the first one.
+
 ## What is in the way
 
-**A machine takes its reducers' outputs and the maps that they need together.** So each loss of a segment costs a round of maps, 7 to 10 s, and the next loss comes as that ends. The job plans six stages one after another, and each waited one or two such rounds.
+Reserves are kept for each pair of a reducer and a map, so only up to 65,536 pairs, and not for a lazy second pass. At 40 TB a gang relies on [copies of its next rows](next-rows.md) instead.
 With two passes and maps of 15 s, one loss in 5 s still outran most simulated runs.
-
-The cure would be to keep, on another node, just the parcels that a finished reducer read from its own node. That is one part in as many as there are nodes, and a single loss would then need no map before its segments.
-At 40 TB that would take 9 s of scans and merges out of the [17 s](where-the-time-goes.md) for which the gang waited. It was not built. It needs lost maps to be made again ahead of any demand, and those parcels to follow them.

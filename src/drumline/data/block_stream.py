@@ -227,8 +227,9 @@ class BlockStream(Query):
         """Frees its executors and objects."""
         if self._starting:
             self._starting.cancel()
-        for copies in filter(None, (self._second_copies, self._next_rows)):
-            copies.close()
+        for copies in self._second_copies, self._next_rows:
+            if copies:
+                copies.close()
         self.warn_of_bad_records()
         self.watchers.clear()
         super().close()

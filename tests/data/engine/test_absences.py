@@ -64,8 +64,8 @@ def test_a_gang_does_not_wait_for_it():
 
 def test_a_loss_stops_only_the_buckets_that_need_it_and_only_those_are_made_again():
     def started():
-        effects = world.scheduler.decide(world.now)
-        return [each for each in effects if isinstance(each, effects.RunTask)]
+        decided = world.scheduler.decide(world.now)
+        return [each for each in decided if isinstance(each, effects.RunTask)]
 
     world = World()
     split = world.stage("split", [Needs()] * 8)
