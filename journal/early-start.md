@@ -66,8 +66,8 @@ The medians are 7.2 and 6.1 s. The two slow ones after are a run's first loss, w
 
 ## What is still in the way
 
-- **A lost program costs about 2 to 3 s more than a lost member.** Its successor starts only after the lease, and then needs 1.3 s of CPU for imports, and 0.6 s to adopt its rows. Importing early is not safe as it stands: a stored call first takes on its step's environment, which libraries read as they load.
-  Starting the process at the death would hide at most 1 s. A [stable node](../docs/operations.md#stable-nodes) avoids the loss.
+- **A lost program costs about 2 s more than a lost member:** 8.4, 7.6 and 8.0 s at a load of 2 to 30. Its successor starts only after the lease. Stacks taken every 40 ms show 0.3 s until it has its job's log, 1.1 s of imports, 0.5 s to plan and adopt its rows, and 0.6 s until the first step.
+  Starting it at the death would hide 1.2 s, but only with its libraries. Those read the environment as they load, and a stored call first takes on its step's. So it would have to guess that nothing they read has changed. A [stable node](../docs/operations.md#stable-nodes) avoids the loss.
 - Checkpoints are repaired while the program is away, since the controller does that. Second copies of rows are not.
 - After the lease, a member waits 0.2 s for its file supervisor to start, which could begin early too.
 - With replicas under a loss every 5 s, a run went 28 s without a checkpoint, since each lost twin holds them back until its successor has been compared.

@@ -22,6 +22,7 @@ It begins only if the chain takes 4 s or more. Every row then crosses the networ
 
 ## Measured
 
-MEASURED
+`benchmarks/faults/slow_repair.py` kills a member's node, whose rows need three stages of 2 s. At loads of 18 to 35, the gang stood still for 6.4 s in each of three runs without the copies.
+With them it stood for 0.3 to 0.4 s in eleven runs of twelve, and for 6.4 s in the other. That one was not traced. The loss comes 7.5 s after the first step, so its copies may not have been made yet.
 
 It has not run on real machines, and what it costs a step there is not known. A program's successor knows no task times, so it begins only once it has made rows itself.

@@ -12,6 +12,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.absences import Absences
 from drumline.data.scheduler.stage import Needs, Span, Stage
