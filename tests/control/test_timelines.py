@@ -74,6 +74,17 @@ def test_a_new_leader_has_all_that_the_program_measured_meanwhile():
     assert activities(bench, "j1") == [("query", "night.py:3", 7)]
 
 
+def test_a_long_step_that_was_lost_with_its_program_counts_toward_that_fault():
+    bench = Bench()
+    bench.wait(1)
+    program = bench.submitted()
+    bench.wait(9)
+    line = Activity("steps", "night.py:3", "train", "", {"own work": 2}, [(0, 2)])
+    program.call(ReportProgress(program.caller, Progress(measured=SessionTimeline("a", Timeline(9, [line])))))
+    bench.kill(bench.status().jobs[0].node)
+    assert activities(bench, "j1") == [("steps", "night.py:3", 2), ("fault", "its node n0 died", 7)]
+
+
 def test_it_goes_with_its_job():
     bench = Bench()
     for _ in range(ENDED_JOBS_KEPT + 5):

@@ -152,7 +152,7 @@ def test_the_page_draws_it_and_compares(nights, page):
     assert not errors
 
 
-def test_it_names_steps_and_outlasts_the_program_and_the_leader(make_cluster):
+def test_it_names_steps_and_outlasts_the_program_and_the_leader(make_cluster, page):
     cluster = make_cluster(nodes=3, slots=1)
     submit = cluster.start_cli("submit", cluster.write(STEPS, "steps.py"))
     wait_for(lambda: "last query" in submit.stdout, "the last step")
@@ -161,6 +161,9 @@ def test_it_names_steps_and_outlasts_the_program_and_the_leader(make_cluster):
     def rows():
         return {(row["kind"], row["where"]): row["seconds"] for row in cluster.json("report", "j1")["rows"]}
 
+    server = cluster.start_cli("dashboard", "--port", "0")
+    page.goto(wait_for(lambda: re.search(r"(http://\S+)\n", server.stdout), "the link")[1])
+    expect(page.locator("#report-rows")).to_contain_text("step download")
     cluster.kill("c0")
     time.sleep(PLANTED_S)
     cluster.up()
@@ -168,6 +171,7 @@ def test_it_names_steps_and_outlasts_the_program_and_the_leader(make_cluster):
     cluster.kill(cluster.status()["jobs"][0]["node"])
     wait_for(lambda: submit.stdout.count("last query") == 2, "the step to run again")
     cluster.cli("cancel", "j1")
+    expect(page.locator("#report-kinds")).to_contain_text("fault")
     report, found = cluster.json("report", "j1"), rows()
     assert found["code", "step download"] > 2 and found["query", "step features"] > 1.5
     assert found["code", "steps.py:23"] > PLANTED_S

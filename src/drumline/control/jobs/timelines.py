@@ -111,11 +111,11 @@ def _step_of(record: TimelineRecord) -> str:
 
 
 def _close_session(record: TimelineRecord) -> None:
-    """It began where the closed part ends."""
+    """It began where the closed part ends. Seconds that it still held back are left to the next gap."""
     if session := record.session:
         for activity in session.timeline.activities:
             record.closed.add(
                 replace(activity, where=activity.where or _step_of(record)), record.closed.seconds
             )
-        record.closed.seconds += session.timeline.seconds
+        record.closed.seconds += sum(activity.seconds for activity in session.timeline.activities)
         record.session = None

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import sys
 import time
 import traceback
 from collections.abc import Sequence
@@ -21,6 +20,7 @@ from drumline.runtime.code.ownership import is_users
 from drumline.runtime.replay.job_log import unlogged_index
 from drumline.runtime.session.loop_thread import LoopThread
 from drumline.runtime.session.session import Session
+from drumline.system.garbage import current_frames
 
 LOOK_S = 10.0
 
@@ -33,7 +33,7 @@ def _is_all_that_runs(session: Session) -> bool:
     def is_the_programs(frame: FrameType) -> bool:
         return frame.f_code is LoopThread.run.__code__ or is_users(frame.f_globals.get("__name__"))
 
-    stacks = (traceback.walk_stack(frame) for frame in sys._current_frames().values())
+    stacks = (traceback.walk_stack(frame) for frame in current_frames().values())
     return sum(any(is_the_programs(frame) for frame, _ in stack) for stack in stacks) <= 1
 
 
