@@ -6,15 +6,19 @@ import re
 import stat
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from itertools import chain
+from functools import cache
+from itertools import chain, takewhile
 from posixpath import basename, dirname
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from drumline.data.files.written_names import STAGING
+from drumline.places.leftovers import is_partition
 from drumline.places.storage import Contents
 from drumline.s3.client import REQUESTS_AT_ONCE, SCHEME, S3Client
 from drumline.s3.errors import BadKeysError
 from drumline.system import unwatched
+
+T = TypeVar("T")
 
 # By the folder that holds a table's log: what it is, and how to get at its rows.
 _TABLES = {
@@ -59,20 +63,31 @@ class Enclosing:
 
     def __init__(self, s3: S3Client | None) -> None:
         self._s3, self._plain = s3, set[str]()
+        self._real = cache(os.path.realpath)  # Of parents, which a table's partitions share.
 
     def folders(self, folder: str) -> list[str]:
         """With the folder itself. A link may lead into a table, or out of one."""
-        real = folder if self._s3 else os.path.realpath(folder or "/")
-        return list(dict.fromkeys([*upwards(folder), *upwards(real)]))
+        return list(dict.fromkeys([*upwards(folder), *upwards(self._resolved(folder))]))
+
+    def _resolved(self, folder: str) -> str:
+        above, _, name = folder.rpartition("/")
+        if self._s3:
+            return folder
+        is_own = is_partition(name) and not os.path.islink(folder)
+        return os.path.join(self._real(above or "/"), name) if is_own else os.path.realpath(folder or "/")
 
     def table(self, folder: str, listed: Mapping[str, Contents] | None = None) -> LoggedTable | None:
         """No request asks for a log that the `listed` folders are known to lack."""
-        unseen = [each for each in self.folders(folder) if each not in self._plain]
-        logs = [f"{each}/{name}" for each in unseen for name in _TABLES]
-        if self._s3 and listed:
-            logs = [log for log in logs if dirname(log) not in listed or log in listed[dirname(log)].folders]
-        with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-            table = next(filter(None, (threads.map if self._s3 else map)(self._table_at, logs)), None)
+        both = dict.fromkeys([folder, self._resolved(folder)])
+        chains = (takewhile(lambda e: e not in self._plain, upwards(f)) for f in both)
+        unseen = list(dict.fromkeys(chain.from_iterable(chains)))
+        logs = [
+            f"{each}/{name}"
+            for each in unseen
+            for name in _TABLES
+            if not listed or each not in listed or f"{each}/{name}" in listed[each].folders
+        ]
+        table = next(filter(None, self._for_each(self._table_at, logs)), None)
         self._plain.update(() if table else unseen)
         return table
 
@@ -81,9 +96,13 @@ class Enclosing:
         above = self.folders(folder)
         if not self._s3:
             above, folder = [os.path.realpath(each or "/") for each in above], os.path.realpath(folder)
+        return set(chain.from_iterable(self._for_each(self._stagings_in, set(above) - {folder})))
+
+    def _for_each(self, look: Callable[[str], T], paths: Iterable[str]) -> Iterable[T]:
+        if not self._s3:
+            return map(look, paths)
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
-            found = (threads.map if self._s3 else map)(self._stagings_in, set(above) - {folder})
-            return set(chain.from_iterable(found))
+            return threads.map(look, paths)
 
     def _stagings_in(self, folder: str) -> list[str]:
         with contextlib.suppress(PermissionError, FileNotFoundError, BadKeysError):

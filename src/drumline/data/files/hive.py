@@ -22,7 +22,8 @@ def partition_of(folder: str) -> dict[str, str | None]:
     return {key: text or None for key, text in _texts_of(folder).items()}
 
 
-def _texts_of(folder: str) -> dict[str, str | None]:
+@lru_cache(maxsize=1 << 16)  # A reader and its pin ask about each folder a dozen times.
+def _texts_of(folder: str) -> Mapping[str, str | None]:
     pairs = (part.split("=", 1) for part in folder.split("/") if "=" in part[1:])
     return {unquote(key): None if value == NULL_FOLDER else unquote(value) for key, value in pairs}
 
@@ -55,7 +56,8 @@ def partition_schema(folders: Collection[str], roots: Collection[str] | None) ->
 
 def repeated_keys(folders: Collection[str]) -> set[str]:
     """Those that one path names twice, so that an outer folder does not decide them."""
-    named = ([key for part in folder.split("/") for key in _texts_of(part)] for folder in folders)
+    doubtful = (each for each in folders if each.count("=") > len(_texts_of(each)))
+    named = ([key for part in folder.split("/") for key in _texts_of(part)] for folder in doubtful)
     return {key for keys in named for key in keys if keys.count(key) > 1}
 
 

@@ -14,6 +14,8 @@ from drumline.places.storage import DeniedError, File
 def losses_met(search: FolderSearch, files: list[File], unfinished: WriteId | None = None) -> list[Loss]:
     empty, paths = search.empty_partitions(), {file.path for file in files}
     slips = [slip for slip in search.slips() if slip.write != unfinished]
+    if not (slips or search.receipts or search.parts):  # Only Drumline's own writes can be missed.
+        return []
     if search.choice is not None:
         wanted = search.choice.among({slip.partition for slip in slips if slip.name})
         slips = [slip for slip in slips if not slip.name or slip.partition in wanted]
