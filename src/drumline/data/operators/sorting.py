@@ -58,12 +58,11 @@ class SortOrder:
             codes, width = _codes(edges, _searchable(values), *direction), 2 * bounds.height + 3
             of_bounds = first_ties * width + _codes(edges, edges, *direction)
             first_ties = _search(of_bounds, of_bounds)
-            wanted = targets[unsure] * width + codes if at else codes
-            # There are usually so few codes that each is searched once.
-            is_few = (count := int(wanted.max()) + 1) < len(wanted)
-            found = _search(of_bounds, searched := np.arange(count) if is_few else wanted)
-            is_tied = of_bounds.take(found, mode="clip") == searched
-            found, is_tied = (found.take(wanted), is_tied.take(wanted)) if is_few else (found, is_tied)
+            # The first key has so few codes that each is searched once.
+            wanted = targets[unsure] * width + codes if at else np.arange(width)
+            found = _search(of_bounds, wanted)
+            is_tied = of_bounds.take(found, mode="clip") == wanted
+            found, is_tied = (found, is_tied) if at else (found.take(codes), is_tied.take(codes))
             targets[slice(None) if is_all else unsure] = found
             unsure = unsure.compress(is_tied)
         if len(unsure):
@@ -88,21 +87,11 @@ def _is_searchable(dtype: pl.DataType) -> bool:
 def _codes(bounds: pl.Series, values: pl.Series, descending: bool, nulls_last: bool) -> NDArray[np.int64]:
     """Numbers in the values' order, where values that lie between the same two bounds are alike."""
     edges = bounds.drop_nulls().unique().sort()
-    codes = _between(edges, values)
+    below, up_to = (edges.search_sorted(values, side).to_numpy() for side in ("left", "right"))
+    codes = below.astype(np.int64) + up_to + 1
     null = 2 * len(edges) + 2
     codes = null - codes if descending else codes
     return np.where(values.is_null().to_numpy(), null * nulls_last, codes) if values.has_nulls() else codes
-
-
-def _between(edges: pl.Series, values: pl.Series) -> NDArray[np.int64]:
-    """Odd between two edges, and even at one."""
-    if values.dtype.is_integer() and not values.has_nulls() and values.is_sorted():
-        # As the times of logs are. Then only the edges are searched for.
-        cuts = [values.search_sorted(edges, side).to_numpy() for side in ("left", "right")]
-        lengths = np.diff(np.column_stack(cuts).astype(np.int64).ravel(), prepend=0, append=len(values))
-        return np.repeat(np.arange(1, len(lengths) + 1), lengths)
-    below, up_to = (edges.search_sorted(values, side).to_numpy() for side in ("left", "right"))
-    return below.astype(np.int64) + up_to + 1
 
 
 def _search(ascending: NDArray[np.int64], values: NDArray[np.int64]) -> NDArray[np.int64]:
