@@ -300,6 +300,8 @@ class Dataset:
         With `validate`, a repeated key on a side that is marked "1" raises `PlanError` when the plan runs.
         """
         check_dataset("join", other)
+        if str(how) == "cross":
+            raise PlanError("join: for all pairs, give both sides with_columns(one=1), and join on 'one'.")
         _check_choice("join", "how", how, JoinKind)
         _check_choice("join", "validate", validate, Validation)
         if (on is None) == (left_on is None) or (left_on is None) != (right_on is None):

@@ -80,6 +80,7 @@ _REMEDIES = {
     "Sort": "Use the dataset's sort().",
     "SortBy": "Use the dataset's sort().",
     "Slice": "Use the dataset's head(), or with_row_index() and filter().",
+    "QCut": "Collect the breaks with quantile(share, 'linear'), and pass them to cut().",
     "AnonymousFunction": _OPAQUE,
     "FoldHorizontal": f"Combine the columns with operators or pl.sum_horizontal. {_OPAQUE}",
     "ReduceHorizontal": f"Combine the columns with operators or pl.sum_horizontal. {_OPAQUE}",
