@@ -154,10 +154,13 @@ def test_a_report_that_comes_as_the_program_exits_prints_no_traceback(shared_clu
         import drumline as dl
         from drumline.runtime.session.session_calls import CallInSession, answer_call
 
+        async def call():
+            await answer_call(None, None, CallInSession(b""))
+
         @atexit.register
         def late_call():
             try:
-                asyncio.run(answer_call(None, None, CallInSession(b"")))
+                asyncio.run(call())
             except dl.Error as error:  # Only other errors are logged.
                 print(error)
     """
@@ -209,6 +212,7 @@ def hosts(tmp_path, monkeypatch):
     files = [listed(index) for index in range(20)]
     monkeypatch.setattr(ledger, "digest_of", counted)
     monkeypatch.setattr(local, "call_in_session", in_program)
+    monkeypatch.setattr(local, "ask_driver", lambda *call: in_program(None, *call))
     monkeypatch.setattr(local, "in_worker", lambda: True)
     monkeypatch.setattr(local, "current_worker", lambda: SimpleNamespace(node=SimpleNamespace(id="n1")))
     return SimpleNamespace(
@@ -221,11 +225,11 @@ def hosts(tmp_path, monkeypatch):
     )
 
 
-def test_a_task_asks_once_for_all_files_and_the_program_reads_each_once(hosts):
+def test_a_task_asks_for_all_files_together_and_the_program_reads_each_once(hosts):
     for _ in range(2):
         with local.checking_copies():
             hosts.read_all()
-    assert list(map(len, hosts.calls)) == [20, 20]
+    assert list(map(len, hosts.calls)) == [20, 20, 20]  # The first asks again, since the program must read.
     assert len(hosts.digested) == 20
 
 

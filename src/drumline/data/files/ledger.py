@@ -49,18 +49,37 @@ def first_wrong(readings: Sequence[Reading]) -> File | None:
     return next((each.listed for each in readings if not _is_right(each)), None)
 
 
+def are_known(readings: Sequence[Reading]) -> bool:
+    """Whether they are right by what the ledger has. It opens no file, and waits for no one who has."""
+    for reading in readings:
+        if not (account := _account_of(reading.listed)).lock.acquire(blocking=False):
+            return False
+        try:
+            if not _is_known(account, reading):
+                return False
+        finally:
+            account.lock.release()
+    return True
+
+
 def _is_right(reading: Reading) -> bool:
-    listed, ranges = reading.listed, reading.ranges
-    account = _accounts.get(key := _identity(listed)) or _accounts.setdefault(key, _Account(listed))
-    with account.lock:
-        if is_unchanged(account.file, reading.source):
-            account.digests[ranges] = reading.digest
-        elif account.digests.get(ranges) != reading.digest:
+    with (account := _account_of(reading.listed)).lock:
+        if not _is_known(account, reading):
             try:
-                account.digests[ranges] = _own_digest(account, reading)
+                account.digests[reading.ranges] = _own_digest(account, reading)
             except OSError as error:
-                raise InputError(f"{listed.path}: cannot be read: {error.strerror}.") from None
-        return account.digests[ranges] == reading.digest
+                raise InputError(f"{reading.listed.path}: cannot be read: {error.strerror}.") from None
+        return account.digests[reading.ranges] == reading.digest
+
+
+def _is_known(account: _Account, reading: Reading) -> bool:
+    if is_unchanged(account.file, reading.source):
+        account.digests[reading.ranges] = reading.digest
+    return account.digests.get(reading.ranges) == reading.digest
+
+
+def _account_of(listed: File) -> _Account:
+    return _accounts.get(key := _identity(listed)) or _accounts.setdefault(key, _Account(listed))
 
 
 def _identity(file: File) -> Hashable:

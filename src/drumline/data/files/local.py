@@ -20,7 +20,7 @@ from drumline.places.leftovers import is_leftover
 from drumline.places.storage import BUFFER_BYTES, Contents, DeniedError, File, changed
 from drumline.runtime.context import current_worker, in_worker
 from drumline.runtime.session.connecting import sessions
-from drumline.runtime.session.session_calls import call_in_session
+from drumline.runtime.session.session_calls import ask_driver, call_in_session
 
 _LISTINGS = 8
 
@@ -106,6 +106,8 @@ class LocalStorage:
         if self._is_lister or not in_worker():
             if wrong := program_files.first_wrong(readings, self.is_programs):
                 raise changed(wrong, look_up(wrong.path))
+        elif self._lister is None and ask_driver(ledger.are_known, readings):
+            return
         elif wrong := call_in_session(self._lister, program_files.first_wrong, readings, self.is_programs):
             raise program_files.stale(wrong.path, current_worker().node.id)
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import pickle
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar, copy_context
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -25,11 +25,18 @@ answering_session: ContextVar[Any] = ContextVar("session")  # Set while a worker
 
 class CallInSession(Request[bytes], id=801):
     pickled: bytes
+    is_quick: bool = False  # It never blocks, so it runs on the session's loop.
 
 
 def call_in_session(address: str | None, function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     """Blocks. No address means the driver's. `function` is sent by name, and must be safe to repeat."""
     result: T = pickle.loads(call_patiently(address, CallInSession(pickle.dumps((function, arguments)))))
+    return result
+
+
+def ask_driver(function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    """The same for a function that never blocks. It costs the driver a quarter as much."""
+    result: T = pickle.loads(call_patiently(None, CallInSession(pickle.dumps((function, arguments)), True)))
     return result
 
 
@@ -54,14 +61,15 @@ def _call(address: str, key: bytes, request: Request[R], caller: str) -> R:
     raise ClusterUnavailableError(f"{caller} cannot reach the program at {address}: {problem}")
 
 
-async def answer_call(session: object, _: Connection, request: CallInSession) -> bytes:
+def answer_call(session: object, _: Connection, request: CallInSession) -> bytes | Awaitable[bytes]:
     def run() -> bytes:
         answering_session.set(session)
         function, arguments = pickle.loads(request.pickled)
         return pickle.dumps(function(*arguments))
 
+    if request.is_quick:
+        return copy_context().run(run)
     try:
-        answer = asyncio.get_running_loop().run_in_executor(None, copy_context().run, run)
+        return asyncio.get_running_loop().run_in_executor(None, copy_context().run, run)
     except RuntimeError:  # Python starts no threads as it exits, and tasks of a failed query may still call.
         raise ClusterUnavailableError("the program is ending") from None
-    return await answer
