@@ -142,6 +142,7 @@ EXPRESSIONS = {
     "Sort": (f"rows.select({Y}.sort())", "rows.select(by).«sort(»by)"),
     "SortBy": (f"rows.select({Y}.sort_by(time, 'x'))", "rows.«sort(»time, 'x').select(by)"),
     "Slice": (f"rows.select({Y}.slice(2, 4))", "rows.«with_row_index()».«filter(»pl.col('index').is_between(2, 5)).select(by)"),
+    "QCut": (f"{FINITE}.select({Y}.qcut([0.3], labels=['a', 'b']).cast(pl.String))", f"{FINITE}.select({Y}.«cut(»[{FINITE}.select({Y}.«quantile(»0.3«, 'linear')»).collect().item()], labels=['a', 'b']).cast(pl.String))"),
     "AnonymousFunction": (f"rows.select({Y}.map_batches(lambda s: s + 1, pl.Int64))", f"rows.select({Y}«.map_batches(»lambda s: s + 1, pl.Int64«, is_elementwise=True)»)"),
     "FoldHorizontal": (f"{FINITE}.select(y=pl.fold(pl.lit(0, pl.Int64), lambda s, t: s + t, pl.all())).drop_nulls()", f"{FINITE}.select(«pl.sum_horizontal»(pl.all(), ignore_nulls=False)).drop_nulls()"),
     "in order": (f"(rows.select({Y}.reverse()), rows.with_columns({Y}.reverse().over(keys)))[1]{ANY_ORDER}", f"rows.«repartition(by=keys).map_batches(»lambda f: f.sort(time).with_columns({Y}.reverse().«over(keys)»)){ANY_ORDER}"),

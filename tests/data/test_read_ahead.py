@@ -84,6 +84,17 @@ def test_the_frames_are_the_same_and_nothing_is_waited_for_unforeseen(
     assert not is_wide or len(fetched) <= 2 * len(splits) + 1
 
 
+def test_a_files_header_is_fetched_once_for_several_tasks(s3_store, fetched, rows):
+    s3_store.objects["a.csv"] = rows.write_csv().encode()
+    source = dl.read_csv("s3://b/a.csv", schema=rows.schema, storage_options=s3_store.options()).plan.source
+    splits, height = source.splits(source.pin(), 8 * MIB), 0
+    fetched.clear()
+    for split in splits:
+        with closing(ReadAhead(source.storage, split.place)) as storage:
+            height += sum(map(len, source.through(storage).read([split], None, None, Tally())))
+    assert height == rows.height and len(fetched) == len(splits) + 1
+
+
 def by_duckdb(rows, path):
     """It adds Bloom filters, which are not fetched."""
     duckdb.from_arrow(rows.to_arrow()).write_parquet(str(path), row_group_size=20_000)

@@ -8,10 +8,10 @@ import fcntl
 import io
 import os
 from collections import defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain, pairwise, takewhile
 
 from drumline.data.files.listing import Portion
@@ -110,8 +110,16 @@ class ReadAhead:
             if (head := self._head) and (head.file, head.span) == (block.file, block.span):
                 block.data = head.data
                 continue
-            block.data = self._threads.submit(self._fetch, block.file, block.span)
-            self._head = block if block.span == range(_MARGIN_BYTES) else head
+            is_head = not self.is_local and block.span == range(_MARGIN_BYTES)
+            fetch = partial(_remembered, self._fetch) if is_head else self._fetch
+            block.data = self._threads.submit(fetch, block.file, block.span)
+            self._head = block if is_head else head
+
+
+@lru_cache(maxsize=4)
+def _remembered(fetch: Callable[[File, range], bytes], file: File, span: range) -> bytes:
+    """For a header, since an executor's next task is usually of the same file."""
+    return fetch(file, span)
 
 
 def _spans(portion: Portion, is_wide: bool) -> Iterator[range]:

@@ -216,6 +216,8 @@ class _Operators(NodePlanner):
                 target = sizes.columnar_split_bytes(
                     total, len(node.columns or source.schema), len(source.schema)
                 )
+            elif self.is_coarse and isinstance(source, FileSource) and not source.storage.is_local:
+                target = max(target, sizes.remote_split_bytes(total))
             target = self.choose("split bytes", target)
             if target != longest and not source.fixed_blocks:
                 splits = pruned.splits(pinned, target)

@@ -56,6 +56,11 @@ def long_split_bytes(input_bytes: int) -> int:
     return LONG_SPLIT_BYTES * (2 if input_bytes > MOST_LONG_SPLITS * LONG_SPLIT_BYTES else 1)
 
 
+def remote_split_bytes(input_bytes: int) -> int:
+    """The least for text in a coarse plan. A request takes as long as parsing ten megabytes."""
+    return min(input_bytes // COARSE_PARTS, MAX_SPLIT_BYTES)
+
+
 def columnar_split_bytes(input_bytes: int, columns_read: int, columns: int) -> int:
     """For a coarse plan. A split pays for its file's footer, however few of the columns it reads."""
     wanted = BLOCK_BYTES if columns_read == columns else 4 * BLOCK_BYTES * columns // columns_read
