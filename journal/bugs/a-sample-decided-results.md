@@ -28,5 +28,6 @@ Seeing it takes a listing of the whole history, and would let a day outside the 
 ## Old tables
 
 Releases up to 0.5.0 counted a write's files as a whole, so those that a later write to one partition replaced looked lost. That count now holds only while no other write has a partition of the table to itself.
+Likewise 0.6.0's count of partitions on S3, where an emptied folder vanishes, holds only until an outer partition is written again.
 
 **Tests.** `test_a_further_column_is_refused_whatever_the_query_selects` in `tests/data/test_unused_columns.py`, and `test_nothing_in_a_folder_gives_its_key_another_value_whatever_is_sampled` in `tests/data/test_pruning.py`.

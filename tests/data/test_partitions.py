@@ -13,6 +13,9 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.data.files.lost_partitions import losses
+from drumline.data.files.receipts import Receipt
+from drumline.data.files.written_names import WriteId
 from drumline.data.write.destination import Destination
 from drumline.data.write.output_folder import Folder
 
@@ -417,3 +420,11 @@ def test_an_old_table_is_read_after_one_partition_is_written_again(tmp_path, way
         rows = dl.from_polars(pl.select(n=5, day=1))
         rows.write_parquet(tmp_path, partition_by="day", overwrite=True, partitions={"day": [1]})
     assert sorted(dl.read_parquet(tmp_path).collect()["n"]) == [1, 1, 5]
+
+
+@pytest.mark.parametrize(("later", "is_whole"), [("day=1", True), ("day=1/city=0", False)])
+def test_the_count_of_0_6_0_on_s3_holds_until_an_outer_partition_is_written_again(later, is_whole):
+    old, new, table = WriteId("a" * 16, 0), WriteId("b" * 16, 0), "s3://b/t"
+    files = [f"{table}/day=0/city=0/{old.part(0, 3, 1)}", f"{table}/day=1/city=0/{new.part(0, 1, 1)}"]
+    receipts = [Receipt(1, table, 9, old, partitions=3), Receipt(2, f"{table}/{later}", 3, new)]
+    assert (not losses(files, [], receipts)) == is_whole

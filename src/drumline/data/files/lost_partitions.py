@@ -1,5 +1,6 @@
 """The partitions that `write_parquet` has put in a table, and that are no longer there."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from posixpath import dirname
@@ -10,6 +11,7 @@ from drumline.data.files.receipts import Receipt, is_within
 from drumline.data.files.slips import Slip, digest_of
 from drumline.data.files.written_names import WriteId, counted_as_a_whole, written_by
 from drumline.places.leftovers import is_partition
+from drumline.s3.client import SCHEME
 
 
 class Loss(NamedTuple):
@@ -104,4 +106,11 @@ class _OldWrites:
     def _lacks_partitions(self, receipt: Receipt, known: set[str]) -> bool:
         if digests := {slip.digest for slip in self._slips if slip.write == receipt.write and slip.digest}:
             return not digests <= {digest_of(each, receipt.folder) for own in known for each in upwards(own)}
-        return len(known) < receipt.partitions
+        return len(known) < receipt.partitions and not self._may_have_replaced_some(receipt)
+
+    def _may_have_replaced_some(self, receipt: Receipt) -> bool:
+        """A later write to an outer partition. On S3, those that it emptied have left no folder."""
+        depth = max((each.count("/") for each in self._folders_of[receipt.write]), default=math.inf)
+        later = (each.folder for each in self._newest.values() if each > receipt)
+        outer = (each for each in later if is_within(each, receipt.folder) and each.count("/") < depth)
+        return receipt.folder.startswith(SCHEME) and any(outer)
