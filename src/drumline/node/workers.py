@@ -179,10 +179,8 @@ class Workers:
         """The controller hears of the end only once the process is gone, and its slots are really free."""
         if (worker := self._running.get(lease_id)) is None:
             self._report_ended(lease_id)
-        elif worker.process and worker.lease.kind == "gang":  # Its successor starts on this node's answer.
-            worker.process.kill_with_descendants()
-        elif worker.process:
-            worker.process.kill()
+        elif worker.process:  # A member's successor starts on this node's answer.
+            (worker.process.kill_with_descendants if worker.lease.kind == "gang" else worker.process.kill)()
 
     def _expire_unused(self) -> None:
         now = time.monotonic()
