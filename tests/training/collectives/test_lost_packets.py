@@ -2,12 +2,14 @@
 
 import subprocess
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from drumline.rpc import sockets
-from drumline.training.collectives.relay import patience
+from drumline.training.collectives.relay import patience, wires
+from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Header, Kind
 from tests.support.network import NEEDS, namespaces_work, only_loopback
 from tests.training.collectives.gangs import RelayedGang
 
@@ -52,3 +54,18 @@ def test_a_sum_does_not_wait_for_the_timer(nodes, has_districts, sender, receive
             ready.wait()
             assert [each.result(30) for each in members] == [{nodes}] * nodes
             assert "packets 1 " in subprocess.check_output(["nft", "list", "ruleset"], text=True)
+
+
+def test_a_late_team_is_nudged_ever_more_seldom_until_it_is_answered(monkeypatch):
+    now, sent = [1.0], []
+    monkeypatch.setattr(wires, "time", SimpleNamespace(monotonic=lambda: now[0]))
+    links, wire = wires.Wires.__new__(wires.Wires), wires._Wire()
+    wire.link = SimpleNamespace(sock=SimpleNamespace(sendmsg=lambda _: sent.append(now[0]) or HEADER.size))
+    links._wires = {1: wire}
+    for start in 1, 2:
+        for ms in range(100):  # Every team that waits has the hub nudge the late one.
+            now[0] = start + ms / 990
+            links.nudge({1}, Kind.HUB_NUDGE)
+        assert [round((each - start) * 990) for each in sent] == [0, 2, 6, 14, 30, 62]
+        links.send(1, Header(Kind.SUM, 0, 0), NO_BYTES)
+        sent.clear()

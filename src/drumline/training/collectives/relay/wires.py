@@ -22,7 +22,7 @@ from drumline.training.collectives.relay.reports import LinkLost, Report
 
 MOST_UNSENT_BYTES = 512 * 2**20
 READ_BYTES = 2**16
-NUDGE_GAP_S = 0.002  # The least, on one link.
+NUDGE_GAP_S = 0.002  # On one link. It doubles until the next part or sum, since a late machine is busy.
 
 
 class Poller:
@@ -54,7 +54,7 @@ class _Wire:
         self.is_dialled = self.is_lost = self.awaits_room = False
         self.unsent: deque[deque[bytes | memoryview]] = deque()
         self.unsent_bytes = 0
-        self.nudged_at = 0.0
+        self.nudge_at, self.nudge_gap_s = 0.0, NUDGE_GAP_S
         self._begun = b""  # The start of a header.
         self._header: Header | None = None  # Of a frame whose payload has not all come.
         self._payload = self._unread = NO_BYTES
@@ -140,6 +140,8 @@ class Wires:
         if (wire := self._wires.get(relay)) is None or wire.is_lost:
             return
         frame, size, sent = (HEADER.pack(*header), payload), HEADER.size + header.length, 0
+        if header.kind < Kind.NUDGE:
+            wire.nudge_at, wire.nudge_gap_s = 0.0, NUDGE_GAP_S
         if wire.link and not wire.unsent:
             try:
                 if (sent := wire.link.sock.sendmsg(frame)) == size:
@@ -160,8 +162,8 @@ class Wires:
         """TCP waits 200 ms to resend a lost packet, unless the peer acknowledges a later one."""
         now = time.monotonic()
         for relay in relays:
-            if (wire := self._wires.get(relay)) and not wire.unsent and now >= wire.nudged_at + NUDGE_GAP_S:
-                wire.nudged_at = now
+            if (wire := self._wires.get(relay)) and not wire.unsent and now >= wire.nudge_at:
+                wire.nudge_at, wire.nudge_gap_s = now + wire.nudge_gap_s, 2 * wire.nudge_gap_s
                 self.send(relay, Header(kind, 0, 0), NO_BYTES)
 
     def echo(self, relay: int) -> None:
