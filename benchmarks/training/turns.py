@@ -22,6 +22,7 @@ import polars as pl
 
 import drumline as dl
 from benchmarks.harness import NIGHTLY, PROGRAMS, print_figures
+from drumline.training.collectives.pieces import MOST_PIECES
 
 sys.path[:0] = [str(NIGHTLY), str(PROGRAMS)]
 
@@ -53,7 +54,9 @@ def fit(gang: dl.Gang, design: Design) -> dict:
     from model import Model
 
     model, size = Model(), design.step_rows // gang.size
-    x = np.random.default_rng(0).normal(size=(size, 16)).astype(np.float32)
+    # Helpers get a copy of it in each step, which real rows never need. So it has only a piece's length.
+    longest = max(-(-size // MOST_PIECES), 512) if design.pieces else size
+    x = np.random.default_rng(0).normal(size=(longest, 16)).astype(np.float32)
     y, padded = x[:, 0] * x[:, 1], np.zeros(len(model.sums) + design.floats, np.float32)
     gang.track(weights=model.weights, velocity=model.velocity)
 
