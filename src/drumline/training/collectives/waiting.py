@@ -23,6 +23,11 @@ class Waiting:
         self.allowed_cores: set[int] | None = None  # While it is bound to one.
         self.spin_s = self._choose_spin_s()
 
+    @property
+    def helpers_spin_s(self) -> float:
+        """Between a member and its helpers. On a full machine, polling uses up its share of its host."""
+        return SPIN_S if self.spin_s > BRIEF_SPIN_S else 0
+
     def expect_helpers(self, processes: int) -> None:
         """Each member of the host now computes in so many."""
         self._processes = processes

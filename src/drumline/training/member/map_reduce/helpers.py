@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from drumline.system import linux
 from drumline.training.collectives import _atomics
-from drumline.training.collectives.waiting import SPIN_S, Waiting
+from drumline.training.collectives.waiting import Waiting
 from drumline.training.member.map_reduce.memory import UnmirroredError
 from drumline.training.member.map_reduce.mirror import Mirror
 
@@ -81,7 +81,7 @@ class Helpers:
             elif process.answers in self._owing:
                 ready.register(process.answers, select.POLLIN)
         while self._owing and pieces > 0:
-            while not (events := ready.poll(0)) and monotonic() < now + (self._waiting.spin_s and SPIN_S):
+            while not (events := ready.poll(0)) and monotonic() < now + self._waiting.helpers_spin_s:
                 os.sched_yield()
             events = events or ready.poll(1e3 * (PATIENCE_S + PATIENCE * (now - self._began)))
             answer = os.read(pipe := events[0][0], len(expected) + 1) if events else b""
@@ -158,7 +158,7 @@ class Helpers:
             _disable_descriptors(but={1, 2, answers, lifeline})
             while True:
                 self._waiting.bind_to_own_core(1 + seat)  # Or it often wakes on the member's.
-                _atomics.wait_until(self._bell, 0, self._calls + 1, min(self._waiting.spin_s, SPIN_S))
+                _atomics.wait_until(self._bell, 0, self._calls + 1, self._waiting.helpers_spin_s)
                 self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
