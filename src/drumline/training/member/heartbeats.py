@@ -4,7 +4,6 @@ import contextlib
 import math
 import os
 import select
-import sys
 import threading
 import time
 import traceback
@@ -17,6 +16,7 @@ from drumline.rpc.channel import Channel
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.retry import attempts
 from drumline.runtime.tasks import verbs
+from drumline.system.garbage import current_frames
 from drumline.training import collectives
 from drumline.training.member.map_reduce import sharing
 from drumline.training.member.reporter import until_next_tick_s
@@ -77,7 +77,7 @@ def send_heartbeats(
 
 def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity, str, bool]:
     """The thread's activity, its line of the training function, and whether it waits there for a call."""
-    frames = traceback.walk_stack(sys._current_frames()[thread])
+    frames = traceback.walk_stack(current_frames()[thread])
     places = [(frame.f_code.co_filename, line) for frame, line in frames][::-1][outer_frames:]
     places = [place for place in places if not place[0].startswith(_TRAINERS)]
     ours = [path for path, _ in places if path.startswith(_OURS)]

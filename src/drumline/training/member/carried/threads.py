@@ -1,17 +1,17 @@
 """A thread that runs the user's code has state on its stack, which no checkpoint holds."""
 
-import sys
 import threading
 import traceback
 from collections.abc import Container
 
 from drumline.runtime.code.ownership import is_users
+from drumline.system.garbage import current_frames
 
 
 def obstacle(declared: Container[threading.Thread]) -> str | None:
     """Call on the training function's own thread."""
     threads = {each.ident: each for each in threading.enumerate()}
-    stacks = sys._current_frames()
+    stacks = current_frames()
     # A frame that held itself would keep its callers' variables, and so the loop's iterators past `break`.
     del stacks[threading.get_ident()]
     for ident, innermost in stacks.items():
