@@ -1,35 +1,43 @@
-"""The order in which a hub answers."""
+"""The order in which hubs answer."""
+
+import time
 
 import numpy as np
 
 from drumline.training.collectives.exchange import ADD_WORDS
-from drumline.training.collectives.relay import hub
 from drumline.training.collectives.relay.frames import Header, Kind
+from drumline.training.collectives.relay.hub import SORT_EVERY, Hub
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.collectives.relay.trees import Trees
+from tests.support.waiting import wait_for
+from tests.training.collectives.gangs import RelayedGang
 
 
-def test_the_teams_with_the_longest_turns_are_answered_first(monkeypatch):
-    teams, answered_at, now = tuple((rank,) for rank in range(4)), dict.fromkeys(range(4), 1), [1]
+def test_the_teams_with_the_longest_turns_are_answered_first():
+    teams, calls, order = tuple((rank,) for rank in range(4)), iter(range(999)), []
     layout = Layout(teams, {team: RelayPeer("", team) for team in range(4)}, [[0]])
-    monkeypatch.setattr(hub, "perf_counter", lambda: now[0])
-    calls, order = iter(range(999)), []
+    hub = Hub(layout, Trees(teams), lambda relay, _, total: order.append((relay, total[0])), print)
 
-    def send(relay, header, payload):
-        assert np.frombuffer(payload, np.int64) == 4
-        now[0] = answered_at[relay] = now[0] + 3  # A place in the queue outweighs the teams' differences.
-        order.append(relay)
-
-    def order_after(count, turns):
+    def order_after(count, turns_s):
         for _, call in zip(range(count), calls, strict=False):
-            for at, team in sorted((answered_at[team] + turn, team) for team, turn in enumerate(turns)):
-                now[0], part = max(now[0], at), np.ones(1, np.int64).view(np.uint8).data
-                it.on_part(team, Header(Kind.PART, call, 0, *ADD_WORDS, 0, 1, False, 8), part)
-        return order[-4:]
+            for team, turn_s in enumerate(turns_s):
+                header = Header(Kind.PART, call, 0, *ADD_WORDS, 0, 1, False, 8, turn_s=turn_s)
+                hub.on_part(team, header, np.ones(1, np.int64).view(np.uint8).data)
+        return [relay for relay, total in order[-4:] if total == 4]
 
-    it = hub.Hub(layout, Trees(teams), send, print)
-    assert order_after(1, [21, 23, 20, 22]) == [3, 2, 1, 0]
-    assert order_after(200, [21, 23, 20, 22]) == [1, 3, 0, 2]
-    order_after(1, [21, 23, 10**6, 22])  # One stall says little.
-    assert order_after(200, [21, 23, 20, 22]) == [1, 3, 0, 2]
-    assert order_after(50, [40, 23, 20, 22]) == [0, 1, 3, 2]
+    assert order_after(1, [2, 4, 1, 3]) == [3, 2, 1, 0]  # The farthest machines have the last teams.
+    assert order_after(SORT_EVERY + 1, [2, 4, 1, 3]) == [1, 3, 0, 2]
+    assert order_after(SORT_EVERY + 1, [9, 4, 1, 3]) == [0, 1, 3, 2]
+
+
+def test_a_team_tells_the_hubs_its_turn_and_knows_its_distance():
+    def member(group):
+        for _ in range(40):
+            time.sleep(0.01 * (group.rank == 1))
+            group.barrier()
+
+    with RelayedGang(range(3)) as gang:
+        for each in gang.start(member):
+            each.result(60)
+        assert all(relay._hub._turns_s[1] > 0.005 for relay in gang.relays.values())
+        wait_for(lambda: 0 < gang.relays[1].team.round_trip_s < 1)

@@ -15,8 +15,8 @@ from drumline.training.collectives.stamp import mismatch
 SILENT_LINK_S = 2.5
 HEALTH_CHECK_MS = 250
 INSIDE_BUFFER_BYTES = 2**20
-# From `struct tcp_info`: retransmissions, unanswered probes, and milliseconds since the last ACK.
-TCP_HEALTH = struct.Struct("2xBB52xI")
+# From `struct tcp_info`: retransmissions, unanswered probes, ms since the last ACK, and the least round trip.
+TCP_HEALTH = struct.Struct("2xBB52xI88xI")
 
 
 class PeerLostError(Error):
@@ -35,6 +35,7 @@ class Link:
 
     def __init__(self, sock: socket.socket, rank: int, peer: int) -> None:
         self.fd, self.rank, self.peer = sock.fileno(), rank, peer
+        self.round_trip_s = 0.0  # As `check_health` last found it.
         self.inside_node = sock.family == socket.AF_UNIX
         if self.inside_node:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, INSIDE_BUFFER_BYTES)
@@ -76,6 +77,7 @@ class Link:
         if self.inside_node:
             return
         info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_HEALTH.size)
-        retransmissions, probes, quiet_ms = TCP_HEALTH.unpack(info)
+        retransmissions, probes, quiet_ms, least_us = TCP_HEALTH.unpack(info.ljust(TCP_HEALTH.size, b"\0"))
+        self.round_trip_s = least_us / 1e6
         if max(retransmissions, probes) >= 2 and quiet_ms > SILENT_LINK_S * 1000:
             raise lost(self.rank, self.peer, TimeoutError())

@@ -48,7 +48,8 @@ class Header(NamedTuple):
     sum_digest: int = 0
     stamp: bytes = b""
     district: int = 0  # Whose part it is.
+    turn_s: float = 0  # Of a part's sender: its usual time from a hub's answer until its next part is there.
 
 
-HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}sB")
+HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}sBf")
 Send = Callable[[int, Header, memoryview], None]  # To a relay, by its id. The payload must not change later.

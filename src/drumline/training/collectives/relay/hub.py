@@ -15,8 +15,7 @@ from drumline.training.collectives.relay.trees import Join, Name, Trees
 from drumline.training.collectives.stamp import describe, mismatch
 
 ANSWERS_TIMED = 4
-# Answers leave one after another, so the slowest teams get theirs first. See journal/hops.md.
-TURNS_AVERAGED, SORT_EVERY, LONGEST_TURN = 32, 16, 4  # The last is in times the usual.
+SORT_EVERY = 16  # Calls.
 
 
 @dataclass(slots=True)
@@ -61,9 +60,8 @@ class Hub:
         self._answered: dict[int, int] = {}  # By post, the newest call.
         self._answered_at: deque[tuple[int, float]] = deque(maxlen=ANSWERS_TIMED)
         self._arrivals: defaultdict[int, Arrivals] = defaultdict(Arrivals)
-        self._turns_s: dict[int, float] = {}  # By relay, its usual time from an answer to its next part.
-        self._sent_at: dict[int, float] = {}
-        self._answers = 0
+        self._turns_s: dict[int, float] = {}  # By relay.
+        self._sort_at = SORT_EVERY
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
@@ -75,7 +73,10 @@ class Hub:
                 self._share(part)
 
     def _sort(self) -> None:
-        """Until they are timed: the farthest machines have the last teams."""
+        """Answers leave one after another, so the slowest teams get theirs first. See journal/hops.md.
+
+        The teams time themselves, so that all hubs agree. A hub's own times would follow its order.
+        """
         self._served = sorted(self._team_of.items(), key=lambda each: self._turns_s.get(each[0], 0))[::-1]
         self._served_in = [
             [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
@@ -105,10 +106,7 @@ class Hub:
             return
         if self._is_timed(header):
             self._time_arrival(relay, call, now)
-        if header.kind == Kind.PART and (sent_at := self._sent_at.pop(relay, None)):
-            usual_s = self._turns_s.get(relay) or now - sent_at
-            turn_s = min(now - sent_at, LONGEST_TURN * usual_s)
-            self._turns_s[relay] = usual_s + (turn_s - usual_s) / TURNS_AVERAGED
+        self._turns_s[relay] = header.turn_s
         if header.kind == Kind.TURN or not (sum := self._sum_for(header, team, now)):
             return
         if team in sum.digests or not self._agrees(sum, header, team):
@@ -154,7 +152,7 @@ class Hub:
     def _end_district(self, sum: _Sum, district: int) -> None:
         names = self._upper.names[district]
         payload = memoryview(b"".join([sum.local[name] for name in names]))
-        _, call, _, op, dtype, post, slices, *_, stamp, _ = sum.first
+        _, call, _, op, dtype, post, slices, *_, stamp, _, _ = sum.first
         tail = len(payload), 0, sum.previous, stamp, district
         header = Header(Kind.DISTRICT_PART, call, sum.flags, op, dtype, post, slices, False, *tail)
         self._share(part := _DistrictPart(header, payload))
@@ -178,7 +176,7 @@ class Hub:
     def _answer_if_whole(self, sum: _Sum, now: float) -> bool:
         if (total := sum.waiting.get(self._trees.root)) is None:
             return False
-        _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp, _ = sum.first
+        _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp, _, _ = sum.first
         digest = xxh3_64_intdigest(total, sum.flags) if any(sum.digests.values()) else 0
         common = Kind.SUM, call, sum.flags, op, dtype, post, slices, is_all_to_all, len(total)
         plain = Header(*common, 0, digest, stamp)
@@ -187,9 +185,9 @@ class Hub:
                 self._send(
                     relay, Header(*common, sum.digests[team], digest, stamp) if digest else plain, total
                 )
-                self._sent_at[relay] = perf_counter()
-        self._answered[post], self._answers = call, self._answers + 1
-        if not self._answers % SORT_EVERY:
+        self._answered[post] = call
+        if call >= self._sort_at:
+            self._sort_at = call - call % SORT_EVERY + SORT_EVERY
             self._sort()
         self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
         if self._is_timed(sum.first):

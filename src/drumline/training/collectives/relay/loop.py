@@ -130,7 +130,7 @@ class Relay:
         # By the wall clock, which machines share, so that all pay in one step.
         self._report_at = time.perf_counter() + REPORT_EVERY_S - time.time() % REPORT_EVERY_S
         self._wires.check_health()
-        team = self.team
+        team, self.team.round_trip_s = self.team, self._wires.round_trip_s
         counts, times = (team.received, team.delivered, team.backlog_bytes), team.take_times()
         self._tell(
             RelayProgress(self._linked_version, *counts, *times, self._hub.take_arrivals(), team.lacking)

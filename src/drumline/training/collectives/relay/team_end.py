@@ -18,7 +18,7 @@ from drumline.training.collectives.relay.flags import FlagAgreement
 from drumline.training.collectives.relay.frames import CALLS_KEPT, NO_BYTES, Header, Kind, Send
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
 from drumline.training.collectives.relay.layout import Layout, Route, route_for
-from drumline.training.collectives.relay.patience import Patience
+from drumline.training.collectives.relay.patience import FIRST_GUESS_S, Patience
 from drumline.training.collectives.relay.reports import CallsUnmatched, ReplicaDiffers, Report
 from drumline.training.collectives.relay.spill import Spill, Spilled
 from drumline.training.collectives.relay.trees import Trees
@@ -26,6 +26,7 @@ from drumline.training.collectives.stamp import describe, mismatch
 
 MOST_BACKLOG_BYTES = 2**30
 MOST_IN_MEMORY_BYTES = 2**26
+TURNS_AVERAGED, LONGEST_TURN = 32, 4  # The second is in times the usual, since one stall says little.
 WIDTHS = 4, 8, 8  # By type, as `_loop` numbers them.
 
 _Slices = dict[int, tuple[Header, memoryview | Spilled]]  # Of one result, by post.
@@ -68,6 +69,7 @@ class TeamEnd:
         self.received = self.delivered = self.backlog_bytes = 0
         self.lacks_room = False  # Until a member has taken an older result. Call `advance` again soon.
         self._calls, self._own_s, self._delivered_at = 0, 0.0, 0.0
+        self._usual_s = self.round_trip_s = 0.0
         self.patience = Patience()
         self._offer: Note | None = None
         self._open: _Contribution | None = None
@@ -121,7 +123,9 @@ class TeamEnd:
         offer, stamps = self.board.take_offers()
         now = perf_counter()
         if self._delivered_at:
-            self._calls, self._own_s = self._calls + 1, self._own_s + now - self._delivered_at
+            own_s, usual_s = now - self._delivered_at, self._usual_s
+            self._calls, self._own_s = self._calls + 1, self._own_s + own_s
+            self._usual_s += (min(own_s, LONGEST_TURN * usual_s + FIRST_GUESS_S) - usual_s) / TURNS_AVERAGED
         elif offer.call:  # It begins in the middle of the generation.
             self._forget_before(offer.call)
         if stamps.count(offer.stamp) < len(stamps):
@@ -179,6 +183,8 @@ class TeamEnd:
                     xxh3_64_intdigest(payload) if is_compared else 0,
                     self._previous,
                     stamp,
+                    self._district,
+                    self._usual_s + self.round_trip_s,
                 )
             header = Header(
                 Kind.PART, call, flags, op, dtype, post, route.answers, route.is_all_to_all, *tail

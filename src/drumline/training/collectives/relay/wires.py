@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from statistics import median_low
 
 import numpy as np
 
@@ -123,6 +124,10 @@ class Wires:
     @property
     def are_up(self) -> bool:
         return all(self._wires[id].link for id in self._partners)
+
+    @property
+    def round_trip_s(self) -> float:
+        return median_low([wire.link.round_trip_s for wire in self._wires.values() if wire.link] or [0])
 
     def use(self, addresses: Mapping[int, str], partners: set[int]) -> None:
         self._dropped |= self._known - addresses.keys()
