@@ -84,6 +84,22 @@ def test_the_judge_excuses_only_a_step_that_began_before_the_record(tmp_path, la
     assert breach in found["done_once"] if breach else not found
 
 
+@pytest.mark.parametrize(
+    ("kinds", "breach"),
+    [
+        (["calling", "called", "calling", "refused"], None),
+        (["calling", "called", "calling", "called"], "2 times"),
+        (["calling", "refused"], "no other process"),
+        (["calling", "called", "called twice"], "two values"),
+    ],
+)
+def test_the_judge_holds_once_to_one_call(tmp_path, kinds, breach):
+    for at, kind in enumerate(kinds):
+        append(tmp_path, kind, key="key", values=["first", "second"], at=at)
+    found = breaches(Record(tmp_path), None, [done_once])
+    assert breach in found["done_once"] if breach else not found
+
+
 @pytest.mark.parametrize(("cut_off", "is_breach"), [(1, False), (2, True)])
 def test_the_judge_excuses_a_late_write_only_on_a_node_that_was_cut_off(tmp_path, cut_off, is_breach):
     append(tmp_path, "wrote", generation=1, step=20, group=2, at=2)

@@ -16,6 +16,7 @@ from tests.independent.program import EPOCHS, KEYS, RESUMED, ROWS, WIDE, WORKERS
 
 PARTIAL_SECONDS = 10
 LONGEST_FAULT_S = 60  # With the repair that follows it.
+LONGEST_HARM_S = 20  # Without it.
 SKEW_S = 5  # A program may see a death before the controller does.
 BLANK_STATE = digest(np.zeros(40_000))
 BULK_SUMS = [clients.BULK_ROWS] + [
@@ -307,8 +308,20 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
+def lost_tops(record):
+    """A job may give up only if a fault reached its program's machine before any of its steps began."""
+    begun = {entry["job"] for entry in record["step began"]}
+    for lost in record["lost at its top"]:
+        if lost["job"] in begun:
+            yield f"{lost['job']} gave up as if it had no steps, after one had begun"
+        since = lost["since"] - LONGEST_HARM_S
+        if not any(was_harmed(record, node, since, lost["until"]) for node in lost["nodes"]):
+            yield f"{lost['job']} gave up, and nothing had harmed its program's machine, {lost['nodes']}"
+
+
 def programs_finish(record, kinds):
     """All programs finish, and the record has something for each check to judge."""
+    yield from lost_tops(record)
     for entry in record["exit"]:
         if entry["code"] != 0:
             yield f"{entry['name']} ended with {entry['code']}: {entry['output']}"
@@ -365,6 +378,7 @@ def summary(record):
         "restarts": sum(generation > 0 for _, generation in generations),
         "restarts from a checkpoint": sum(bool(starts[0]["makers"]) for starts in generations.values()),
         "programs started again": len(record["train"]) - len({entry["run"] for entry in record["train"]}),
+        "programs lost before their steps": len(record["lost at its top"]),
         "actor lives": len({call["answer"][0] for call in record["actor"] if "answer" in call}),
         "split shuffles": dict(Counter(load for load, _ in grouped(record["split"], "load", "shuffle"))),
         "most MB spilled": max((node["spilled_bytes"] for node in nodes), default=0) >> 20,

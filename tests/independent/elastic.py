@@ -68,4 +68,4 @@ def report(result):
     note_result(options.record, "elastic", options.run, result, error=error, **sizes)
 
 
-train_and_report("train", begin, report)
+train_and_report(options.record, "train", begin, report)

@@ -14,7 +14,7 @@ from tests.independent.workload import Workload, command
 
 HERE = Path(__file__).parent
 TRAINERS = ["untracked", "compressed", "steady", "frames", "ddp", "xgboost", "lightgbm", "elastic"]
-TRAINERS += ["sets", "files"]
+TRAINERS += ["sets", "files", "own-xgboost", "own-lightgbm"]
 LONG = {"steady", "files"}  # These last long enough to move.
 SIZES = [(1, 50), (2, 16), (3, 16), (3, 21), (4, 9)]  # Workers, and the rows in a batch.
 SWEEP_PARTS = ["days", "warm start", "in place", "regions", "recent", "sweep"]

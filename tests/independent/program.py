@@ -45,11 +45,20 @@ def connect():
         time.sleep(1)
 
 
-def train_and_report(name, begin, report):
+def declare(record, name, fn):
+    """A repeatable step that leaves evidence of having begun."""
+
+    @dl.step(repeatable=True, name=name)
+    def noted():
+        note(record, "step began", job=os.environ["DRUMLINE_JOB"])
+        return fn()
+
+
+def train_and_report(record, name, begin, report):
     """`begin(train)` returns a call of `train`, whose result `report` gets. Submitted, each is a step."""
     if "DRUMLINE_JOB" not in os.environ:
         return report(begin(dl.train))
-    dl.step(lambda: begin(functools.partial(dl.later, dl.train)), repeatable=True, name=name)
+    declare(record, name, lambda: begin(functools.partial(dl.later, dl.train)))
     dl.step(lambda done: report(done[name]), repeatable=True, name=f"report {name}")
 
 
@@ -179,7 +188,8 @@ def main():
     options = parser.parse_args()
     connect()
     for run in options.runs:
-        train_and_report(run, functools.partial(begin, options, run), functools.partial(report, options, run))
+        parts = [functools.partial(each, options, run) for each in (begin, report)]
+        train_and_report(options.record, run, *parts)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
-from program import connect, note, with_its_calls
+from program import connect, declare, note, with_its_calls
 from trainers import note_result, plain, table
 
 import drumline as dl
@@ -63,7 +63,7 @@ def fit_with(rate, name=None):
 
 
 def step(name, fn, *arguments):
-    dl.step(functools.partial(fn, *arguments), repeatable=True, name=name)
+    declare(record, name, functools.partial(fn, *arguments))
 
 
 def rows_seen(gang):

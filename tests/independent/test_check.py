@@ -73,6 +73,17 @@ def lose_a_put_before_any_fault(record):
     record["put"].append({"kind": "put", "error": "DataLostError", "seed": 1, "time": 0})
 
 
+def give_up(record, job, at):
+    record["lost at its top"].append({"job": job, "nodes": ["m0"], "since": at, "until": at})
+
+
+def lose_a_jobs_steps(record):
+    blackout = first(record, "fault", lambda fault: fault["what"].startswith("blackout"))
+    give_up(record, "j0", blackout["time"])
+    assert not list(check.lost_tops(record))
+    give_up(record, record["step began"][0]["job"], blackout["time"])
+
+
 def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
@@ -122,6 +133,8 @@ DOCTORED = {
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),
     "an actor that dies for no reason": ("actors_in_order", end_a_healthy_actor),
     "a put that is lost for no reason": ("right_answers", lose_a_put_before_any_fault),
+    "a job whose steps were lost": ("only_time_is_lost", lose_a_jobs_steps),
+    "a program that is lost for no reason": ("only_time_is_lost", lambda r: give_up(r, "j0", 0)),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
     "an empty record": ("only_time_is_lost", lambda r: r.clear()),
 }

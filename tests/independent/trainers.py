@@ -239,28 +239,29 @@ def boosted(gang, rows, model, predicted):
     return outcome(gang, np.frombuffer(model, np.uint8), None, seen[None]) | {"rmse": (squares / ROWS) ** 0.5}
 
 
-def xgboost(gang):
+def xgboost(gang, is_own=False):
     import xgboost as xgb
 
     import drumline.xgboost
 
     rows = gang.share()
-    data = xgb.DMatrix(rows["x"], rows["y"])
+    own = xgb.DMatrix(rows["x"], rows["y"])
+    data = own if is_own else drumline.xgboost.matrix(gang, "x", "y")
     params = {"max_depth": 6, "eta": 0.05, "subsample": 0.8, "colsample_bytree": 0.7}
-    booster = drumline.xgboost.train(gang, params, data, 200, row_by_row=True, evals=[(data, "train")])
-    return boosted(gang, rows, booster.save_raw(), booster.predict(data))
+    booster = drumline.xgboost.train(gang, params, data, 200, row_by_row=is_own, evals=[(data, "train")])
+    return boosted(gang, rows, booster.save_raw(), booster.predict(own))
 
 
-def lightgbm(gang):
+def lightgbm(gang, is_own=False):
     import lightgbm as lgb
 
     import drumline.lightgbm
 
     rows = gang.share()
-    data = lgb.Dataset(rows["x"], rows["y"])
+    data = lgb.Dataset(rows["x"], rows["y"]) if is_own else drumline.lightgbm.dataset(gang, "x", "y")
     params = {"objective": "l2", "bagging_fraction": 0.8, "bagging_freq": 5, "feature_fraction": 0.7}
     params |= {"metric": "rmse", "verbose": -1}
-    booster = drumline.lightgbm.train(gang, params, data, 200, row_by_row=True, valid_sets=[data])
+    booster = drumline.lightgbm.train(gang, params, data, 200, row_by_row=is_own, valid_sets=[data])
     return boosted(gang, rows, str(booster.dump_model()["tree_info"]).encode(), booster.predict(rows["x"]))
 
 
@@ -279,6 +280,8 @@ TRAINERS = {
     "ddp": on_table(ddp),
     "xgboost": on_table(xgboost),
     "lightgbm": on_table(lightgbm),
+    "own-xgboost": on_table(functools.partial(xgboost, is_own=True)),
+    "own-lightgbm": on_table(functools.partial(lightgbm, is_own=True)),
     "steady": on_table(functools.partial(plain, batch_rows=8, work=15), workers=2),
 }
 
@@ -294,4 +297,4 @@ if __name__ == "__main__":
     connect()
     note(record, "attempt", run=run)
     report = functools.partial(note_result, record, trainer, run)
-    train_and_report("train", functools.partial(TRAINERS[trainer], run), report)
+    train_and_report(record, "train", functools.partial(TRAINERS[trainer], run), report)

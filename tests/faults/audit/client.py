@@ -26,7 +26,8 @@ LOST_AT_ITS_TOP = "the program began and did not finish"
 # Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
 SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
 STEPS, LEDGER_STEPS, URGENT_WORKERS, PATIENCE_S = 1800, 100, 15, 240
-LEDGERS = [f"ledger{n}" for n in range(4)]  # Side by side, so that 400 steps meet the same faults.
+LEDGER_S = 120  # The least that each takes, so that it meets the faults of that time.
+LEDGERS = [f"ledger{n}" for n in range(4)]  # Side by side, so that 400 steps fit in the patience.
 CLI = sys.executable, "-m", "drumline"
 
 
@@ -145,7 +146,7 @@ def load(seed):
     draw = random.Random(seed)
     nodes = [node["id"] for node in ask("status")["nodes"]]
     with ThreadPoolExecutor(3 + len(LEDGERS)) as pool:
-        tasks = [pool.submit(Job(seed, name, "ledger", LEDGER_STEPS).run) for name in LEDGERS]
+        tasks = [pool.submit(Job(seed, name, "ledger", LEDGER_STEPS, LEDGER_S).run) for name in LEDGERS]
         for name, (workers, replicas) in runs_for(seed).items():
             words = "train", f"{name}-{seed}", workers, STEPS, replicas
             job = Job(seed, name, *words, SWITCHES="slow", SLUGGISH=" ".join(nodes))

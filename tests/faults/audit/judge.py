@@ -133,6 +133,19 @@ def done_once(record, clean):
         asked_at = drew.get("asked_at", drew["at"])
         if drew["key"] in firsts and asked_at > firsts[drew["key"]]["at"] + record.skew_s:
             yield f"a finished step was called again: {drew}"
+    calls = Counter(each["key"] for each in record["called"])
+    yield from (f"once({key!r}) called its function {n} times" for key, n in calls.items() if n > 1)
+    for each in record["called twice"]:
+        if len(set(each["values"])) > 1:
+            yield f"once gave one process two values: {each}"
+    for refused in record["refused"]:
+        earlier = [
+            each
+            for each in record["calling"]
+            if each["key"] == refused["key"] and each["at"] < refused["at"] + record.skew_s
+        ]
+        if len(earlier) < 2 and not record.is_partial:
+            yield f"once was refused, though no other process had called it: {refused}"
     for trained in record["trained"][:1]:
         ranks = {each["rank"] for each in record["ended"]}
         if ranks != set(range(len(trained["values"]))) and not record.is_partial:

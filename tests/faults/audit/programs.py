@@ -111,11 +111,27 @@ def fit(gang):
     return model.tolist(), own, history["generations"]
 
 
+def call_once(key):
+    """`dl.once` must refuse this if an earlier process began it, and only then."""
+
+    def draw():
+        note("called", key=key)
+        return secrets.token_hex(4)
+
+    note("calling", key=key)
+    try:
+        note("called twice", key=key, values=[dl.once(key, draw) for _ in range(2)])
+    except dl.ResumeError:
+        note("refused", key=key)
+
+
 def declare_draw(key, sleep_s=0):
     @dl.step(repeatable=True, name=key)
     def draw(done):
         asked_at = time.time()
         note_results(done)
+        for each in [*list(done)[-1:], key]:
+            call_once(each)
         time.sleep(sleep_s)
         note("drew", key=key, value=(value := secrets.token_hex(4)), asked_at=asked_at)
         return value
@@ -127,10 +143,10 @@ def note_results(done):
             note("once", key=key, value=value)
 
 
-def ledger(count):
+def ledger(count, seconds):
     """Many steps, so that some meet a fault."""
     for key in range(int(count)):
-        declare_draw(str(key), sleep_s=0.3)
+        declare_draw(str(key), sleep_s=float(seconds) / int(count))
 
     @dl.step(repeatable=True)
     def report(done):

@@ -29,6 +29,12 @@ dl.connect()
 """
 
 TRAINS_IN_A_TASK = """
+def is_running(pid):
+    try:
+        return pathlib.Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
 def is_saved():
     try:
         return dl.load_checkpoint("model").step > 0
@@ -36,9 +42,15 @@ def is_saved():
         return False
 
 @dl.remote
-def stage():
+def stage(turn):
+    with open(HERE / "turns", "a") as turns:
+        turns.write(turn)
     node = current_worker().node.id
     def fit(gang):
+        if (HERE / "first").exists():
+            print("successor", gang.step >= 2, is_running(int((HERE / "member").read_text())), flush=True)
+        else:
+            (HERE / "member").write_text(str(os.getpid()))
         for epoch in gang.epochs(2):
             for batch in epoch.batches(1):
                 while gang.step == 5 and not is_saved():
@@ -49,9 +61,9 @@ def stage():
     dl.train(fit, dl.range(5), workers=1, **options, checkpoint_every=2)
 
 try:
-    dl.get(stage.remote())
+    dl.get(stage.remote("1"))
 except dl.WorkerCrashedError:  # A task that has begun a run is not run again unasked.
-    dl.get(stage.remote())
+    dl.get(stage.remote("2"))
 """
 
 WAITS_FOR_A_TASK = """
@@ -152,7 +164,8 @@ def test_the_run_of_a_task_that_is_cut_off_from_its_program_ends_first(make_host
     node = first(hosts, program)
     hosts.cut(node, CLIENT)
     hosts.cut(CLIENT, node)
-    program.wait()
+    assert "successor True False" in program.wait().output  # It resumed, and the old member had ended.
+    assert (hosts.work / "turns").read_text() == "12"
 
 
 def test_a_task_that_only_a_lost_member_waited_for_is_ended(cluster):

@@ -3,6 +3,8 @@
 import random
 import time
 
+import pytest
+
 from tests.faults.hosts import CLIENT
 from tests.faults.injector import RESET_SHARES, RESETS_PER_S
 from tests.faults.schedule import TIGHT
@@ -31,20 +33,23 @@ def test_two_gangs_keep_their_rows_and_bits_and_leave_the_stores_empty(make_host
     hosts.wait_for_status(lambda now: not any(n["store_bytes"] or n["spilled_bytes"] for n in now["nodes"]))
 
 
-def test_resets_of_whole_hosts_spend_no_restart_but_a_nodes_death_does(make_hosts):
-    source = """
+@pytest.mark.parametrize(("limit", "crashes"), [(None, 10), (4, 0)], ids=["by default", "given a limit"])
+def test_resets_of_whole_hosts_spend_only_a_given_limit_and_a_nodes_death_spends_any(
+    make_hosts, limit, crashes
+):
+    source = f"""
         import os, signal, time, drumline as dl
 
         def fit(gang):
             gang.barrier()
-            if gang.generation < 10:  # Crashes spend all the restarts that the default allows.
+            if gang.generation < {crashes}:  # Crashes spend all the restarts that the default allows.
                 gang.rank == gang.generation % 3 and os.kill(os.getpid(), signal.SIGKILL)
-            print(f"generation {gang.generation - 10} trains", flush=True)
+            print(f"generation {{gang.generation - {crashes}}} trains", flush=True)
             while True:
                 gang.barrier()
                 time.sleep(0.05)
 
-        dl.train(fit, workers=3)
+        dl.train(fit, workers=3, max_restarts={limit})
     """
     program = (hosts := make_hosts(nodes=3, slots=1)).start(source)
     for generation, machine in enumerate(["n0", CLIENT, "n1", "n2"]):

@@ -93,12 +93,14 @@ class Campaign:
                 return
             time.sleep(0.1)
 
-    def submit(self, key, program, *words, options=()):
-        line = [*DRUMLINE, "submit", "--key", key, "--timeout", "420", *options, PROGRAMS / program]
+    def submit(self, key, program, *words, options=(), timeout_s=420):
+        line = [*DRUMLINE, "submit", "--key", key, f"--timeout={timeout_s}", *options, PROGRAMS / program]
+        deadline = time.monotonic() + timeout_s  # Each `submit` would start it afresh.
         with open(self.root / f"{key}.log", "a") as log:
             code = subprocess.call([*line, "--", self.root, *words], stdout=log, stderr=log)
-        if code == os.EX_TEMPFAIL and self.was_lost_at_its_top(key):
-            return self.submit(key, program, *words, options=[*options, "--redo=program"])
+        left_s = int(deadline - time.monotonic())
+        if code == os.EX_TEMPFAIL and left_s > 0 and self.was_lost_at_its_top(key):
+            return self.submit(key, program, *words, options=[*options, "--redo=program"], timeout_s=left_s)
         if code == 1 and (gave_up := self.root / key / "gave-up").exists():
             gave_up.unlink()
             code = GAVE_UP

@@ -59,13 +59,12 @@ def embed(gang, steps):
     return mean.hex()
 
 
-def trips():
-    """Another writer commits to it in the night, so each step states its version."""
-    return dl.read_delta(f"{ROOT}/{NIGHT}/trips", version=1)
+# Another writer commits to it in the night. Every step, restart and retry must keep this snapshot.
+trips = dl.read_delta(f"{ROOT}/{NIGHT}/trips")
 
 
 def rows():
-    return trips().join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
+    return trips.join(dl.read_iceberg(STOPS), on="stop").map_batches(features)
 
 
 def note_attempt(id):
@@ -89,7 +88,7 @@ def draw_id():
 def append(id):
     note_attempt(id)
     ledger = f"{ROOT}/{NIGHT}/ledger"
-    both = dl.concat([dl.read_parquet(ledger), trips().select("id")])
+    both = dl.concat([dl.read_parquet(ledger), trips.select("id")])
     return dl.later(both.write_parquet, ledger, overwrite=True)
 
 
