@@ -125,14 +125,14 @@ def call_once(key):
         note("refused", key=key)
 
 
-def declare_draw(key, sleep_s=0):
+def declare_draw(key, sleep_s=0, not_before=0):
     @dl.step(repeatable=True, name=key)
     def draw(done):
         asked_at = time.time()
         note_results(done)
         for each in [*list(done)[-1:], key]:
             call_once(each)
-        time.sleep(sleep_s)
+        time.sleep(max(sleep_s, not_before - time.time()))
         note("drew", key=key, value=(value := secrets.token_hex(4)), asked_at=asked_at)
         return value
 
@@ -145,8 +145,9 @@ def note_results(done):
 
 def ledger(count, seconds):
     """Many steps, so that some meet a fault."""
+    began = time.time()
     for key in range(int(count)):
-        declare_draw(str(key), sleep_s=float(seconds) / int(count))
+        declare_draw(str(key), sleep_s=0.3, not_before=began + float(seconds) * (key + 1) / int(count))
 
     @dl.step(repeatable=True)
     def report(done):
