@@ -43,3 +43,16 @@ So the paces are rough, and those over 100% are noise. Every run that finished h
 In all but the full disks, nodes imported their libraries again for each new gang, as those with stores under 128 MB do. A restart then took up to 10 s on the loaded host. The benchmark's hook against that [took effect only later](early-start.md#where-the-time-went).
 
 [Quiet nodes](quiet-nodes.md) and [stashes](stashes.md) have what came of this.
+
+## With reserves, detours and copies of the next rows
+
+Each is one run of `--seconds 60 --gb 0.5 --stable` at loads of 25 to 40, against clean runs of 73 and 75 s. All ended with the clean run's bits, and lost no saved step.
+
+| Case | Restarts | Pace | Target |
+|---|---|---|---|
+| A zone, with the leader | 1 | 90% | 85% |
+| A notice every 5 s | 0 | 90% | 95% |
+| A silent loss every 5 s, with replicas | 0 | 87% | 95% |
+| A silent loss every 10 s, with no room for copies | 4 | 61% | 60% |
+
+With notices the first step came on time, and the gang never stood for half a second. Its steps were 15% slower throughout, while machines started and rows moved on the same host. Real machines may not pay that.
