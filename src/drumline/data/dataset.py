@@ -496,14 +496,33 @@ class Dataset:
                 f"write_parquet: overwrite must be True or False, not {overwrite!r}. "
                 "To replace only some partitions, name them with partitions={key: [...]}."
             )
-        keys = (partition_by,) if isinstance(partition_by, str) else tuple(dict.fromkeys(partition_by or ()))
-        named = None
+        keys, named = _names(partition_by), None
         if partitions is not None:
             named = NamedPartitions.listed("write_parquet", partitions, self.plan.schema)
             keys, overwrite = keys or tuple(named.names), True
             named.check_keys(keys)
         engine.write_parquet(
             self.plan, os.fspath(folder), bool(overwrite), storage_options or {}, keys, named
+        )
+
+    def write_delta(
+        self,
+        path: str | os.PathLike[str],
+        *,
+        mode: Literal["error", "append", "overwrite", "merge"] = "error",
+        on: str | Sequence[str] | None = None,
+        partition_by: str | Sequence[str] | None = None,
+        partitions: Partitions | None = None,
+        storage_options: Mapping[str, Any] | None = None,
+    ) -> None:
+        """Writes to a Delta Lake table in one commit, and creates it if there is none.
+
+        "error" refuses a table that has rows. "overwrite" replaces them all, or those in `partitions`.
+        With "merge", each row replaces those that have its key `on`, or is added.
+        """
+        keys = None if partition_by is None else _names(partition_by)
+        engine.write_delta(
+            self.plan, os.fspath(path), storage_options or {}, mode, _names(on), keys, partitions
         )
 
     def explain(self) -> str:
@@ -590,6 +609,10 @@ def _widened(name: str, old: pl.DataType, new: pl.DataType) -> pl.Expr:
     """Only a lenient cast adds the fields that a struct lacks."""
     shape, new_shape = (map_leaves(each, lambda _: pl.Null) for each in (old, new))
     return pl.col(name).cast(new, strict=shape == new_shape or "Struct" not in repr(old))
+
+
+def _names(names: str | Sequence[str] | None) -> tuple[str, ...]:
+    return (names,) if isinstance(names, str) else tuple(dict.fromkeys(names or ()))
 
 
 def _frozen(columns: Any) -> Any:

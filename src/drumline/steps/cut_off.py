@@ -103,9 +103,10 @@ def _saved_step(deed: Deed) -> int | None:
 def _is_written(deed: Deed) -> bool | None:
     if deed.ending or not deed.find("committing"):
         return bool(deed.ending)
-    from drumline.data.write.writes import settle  # Other jobs are spared the engine's imports.
+    from drumline.data.lake import delta_writes  # Other jobs are spared the engine's imports.
+    from drumline.data.write import writes
 
-    return settle(deed)
+    return (delta_writes if deed.fields.get("is_delta") else writes).settle(deed)
 
 
 def _fate_of(deed: Deed, error: BaseException | None) -> str:

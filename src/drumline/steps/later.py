@@ -63,7 +63,8 @@ def has_calls() -> bool:
 def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     """For a step to return, alone or in a dict: a call that is stored, and then made exactly once.
 
-    `call` is `dl.train`, or a dataset's `write_parquet` or `materialize`. Its result is the step's.
+    `call` is `dl.train`, or a dataset's `write_parquet`, `write_delta` or `materialize`.
+    Its result is the step's.
     """
     from drumline.data.api import Dataset
     from drumline.data.stored_plans import StoredPlan
@@ -71,10 +72,10 @@ def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     from drumline.training.api import train
 
     method, calls = getattr(call, "__func__", None), list[Call]()
-    if call is not train and method not in (Dataset.write_parquet, Dataset.materialize):
+    if call is not train and method not in (Dataset.write_parquet, Dataset.write_delta, Dataset.materialize):
         raise TypeError(
-            "dl.later takes dl.train, or a dataset's write_parquet or materialize, and then that call's "
-            "arguments, as in dl.later(rows.write_parquet, folder)"
+            "dl.later takes dl.train, or a dataset's write_parquet, write_delta or materialize, and then "
+            "that call's arguments, as in dl.later(rows.write_parquet, folder)"
         )
     if _unreturned is None:
         raise Error("only a step's own function can call dl.later, and it must return what that gives")

@@ -50,15 +50,15 @@ class NamedPartitions:
     def at_end_of(cls, path: str) -> Self:
         return cls({key: (name,) for name in last_partitions(path) for key in partition_of(name)}, {})
 
-    def check_keys(self, keys: Sequence[str]) -> None:
+    def check_keys(self, keys: Sequence[str], operator: str = "write_parquet") -> None:
         """Of a write. With an outer key left out, tonight's rows would replace that day of every month."""
         if others := self.names.keys() - keys:
-            raise PlanError(f"write_parquet: partitions names {min(others)!r}, and partition_by does not.")
+            raise PlanError(f"{operator}: partitions names {min(others)!r}, and partition_by does not.")
         if empty := [key for key in self.names if not self.names[key]]:
-            raise PlanError(f"write_parquet: partitions has no values for {empty[0]!r}.")
+            raise PlanError(f"{operator}: partitions has no values for {empty[0]!r}.")
         if outer := [key for key in keys[: len(self.names)] if key not in self.names]:
             raise PlanError(
-                f"write_parquet: partitions does not name {outer[0]!r}, so it would replace rows in each of "
+                f"{operator}: partitions does not name {outer[0]!r}, so it would replace rows in each of "
                 f"that key's folders. Name its values too, as in {example_of(keys)}."
             )
 

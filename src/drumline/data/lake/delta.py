@@ -46,31 +46,27 @@ class DeltaTable:
     def __init__(self, path: str, version: int | None, storage_options: Mapping[str, Any]) -> None:
         self.location = absolute(unquote(path) if path.startswith("file:") else path)
         self.storage_options = storage_options
-        self._opened: Any = self._use(version, lambda table: table)
-        self.id, self.state = str(self._opened.metadata().id), str(self._opened.version())
+        self.opened: Any = self.use(version, lambda table: table)
+        self.id, self.state = str(self.opened.metadata().id), str(self.opened.version())
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_opened": None}
+        return {**vars(self), "opened": None}
 
-    def _use(self, version: int | None, work: Callable[[Any], T], opened: Any = None) -> T:
+    def use(self, version: int | None, work: Callable[[Any], T], opened: Any = None) -> T:
         """The library has its own client for S3, so each further try opens the table anew."""
         library, unused = require(self.operator, "deltalake", "delta"), [opened] if opened else []
-        if not self.location.startswith(SCHEME):
-            return work(opened or library.DeltaTable(self.location, version))
 
-        def attempt(endpoint: S3Endpoint, keys: AccessKeys | None) -> T:
-            options = _library_options(endpoint, keys)
-            with _as_s3_errors():
-                return work(unused.pop() if unused else library.DeltaTable(self.location, version, options))
+        def attempt(options: dict[str, str] | None) -> T:
+            return work(unused.pop() if unused else library.DeltaTable(self.location, version, options))
 
-        return S3Client(self.storage_options).repeat(attempt)
+        return with_store(self.location, self.storage_options, attempt)
 
     def load(self, state: str) -> Snapshot:
-        opened, self._opened = self._opened if state == self.state else None, None
-        return self._use(int(state), self._snapshot, opened)
+        opened, self.opened = self.opened if state == self.state else None, None
+        return self.use(int(state), self._snapshot, opened)
 
     def _snapshot(self, table: Any) -> Snapshot:
-        self._check_features(table)
+        self.check_features(table)
         mode = table.metadata().configuration.get("delta.columnMapping.mode", "none")
         fields, keys = pa.schema(table.schema().to_arrow()), table.metadata().partition_columns
         # Only the log has a partition's values, even where its files have such a column.
@@ -80,7 +76,7 @@ class DeltaTable:
         bounds = partial(_bounds, statistics, {field.name: _locate(mode, field)[1][0] for field in fields})
         return Snapshot(types_of(fields), tuple(columns), self._entries(table, actions, keys), bounds)
 
-    def _check_features(self, table: Any) -> None:
+    def check_features(self, table: Any) -> None:
         if (protocol := table.protocol()).min_reader_version > _READER_VERSION:
             raise unsupported(self, f"reader version {protocol.min_reader_version}", _EXPORT)
         if unknown := sorted(set(protocol.reader_features or ()) - _FEATURES):
@@ -98,10 +94,22 @@ class DeltaTable:
             name, is_absolute = unquote(url), bool(_ABSOLUTE.match(url))
             path, theirs = (absolute(name) if is_absolute else f"{at}/{name}" for at in (self.location, root))
             values = {key: _unescaped(partition[key]) for key in keys}
-            entries.append(Entry(path, size, values, marks.pop(theirs, b"")))
+            entries.append(Entry(path, size, values, marks.pop(theirs, b""), url=url))
         if marks:
             raise InputError(f"{min(marks)}: it has a deletion vector, but is not among the table's files.")
         return entries
+
+
+def with_store(location: str, options: Mapping[str, Any], work: Callable[[dict[str, str] | None], T]) -> T:
+    """`work` gets the library's options, and in S3 is repeated as any request is."""
+    if not location.startswith(SCHEME):
+        return work(None)
+
+    def attempt(endpoint: S3Endpoint, keys: AccessKeys | None) -> T:
+        with _as_s3_errors():
+            return work(_library_options(endpoint, keys))
+
+    return S3Client(options).repeat(attempt)
 
 
 def _unescaped(key: Any) -> Any:
@@ -169,6 +177,8 @@ def _library_options(endpoint: S3Endpoint, keys: AccessKeys | None) -> dict[str,
         "aws_region": endpoint.region or "us-east-1",
         "aws_endpoint_url": endpoint.url,
         "aws_allow_http": "true",
+        "aws_conditional_put": "etag",  # Whatever the environment says, a commit never replaces another.
+        "aws_s3_allow_unsafe_rename": "false",
         "aws_virtual_hosted_style_request": str(endpoint.is_virtual_hosted and not endpoint.url).lower(),
         "aws_skip_signature": None if keys else "true",
     }

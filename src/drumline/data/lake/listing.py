@@ -24,11 +24,11 @@ queried: set[tuple[str, str]] = set()  # The ids and states of the tables that t
 class TableListing(Listing):
     """Its pin is a single made-up file, which names the table and the state. The log has the rest."""
 
-    def __init__(self, table: Table, state: str, is_stated: bool) -> None:
+    def __init__(self, table: Table, state: str, is_stated: bool, snapshot: Snapshot | None = None) -> None:
         super().__init__(table.location, False, table.storage_options)
         self.table, self.state, self.is_stated = table, state, is_stated
         with library_errors(table.location), making_lasting_objects():
-            self.snapshot: Snapshot = table.load(state)
+            self.snapshot: Snapshot = snapshot or table.load(state)
         self._predicate: pl.Expr | None = None
         self._files: list[File] | None = None
 
@@ -91,9 +91,13 @@ class TableListing(Listing):
 
 
 def source_of(table: Table, state: str, is_stated: bool) -> FileSource:
-    listing = TableListing(table, state, is_stated)
+    return source_over(TableListing(table, state, is_stated))
+
+
+def source_over(listing: TableListing, path_column: str | None = None) -> FileSource:
+    table, state = listing.table, listing.state
     format = TableFormat(table.operator, listing.snapshot.columns, described(table, state))
-    options = SchemaOptions(listing.snapshot.schema, None, NOTED_FOOTERS, False, None, None)
+    options = SchemaOptions(listing.snapshot.schema, None, NOTED_FOOTERS, False, None, path_column)
     source = FileSource(listing, format, options)
     source.stated_options = {"state": state.encode()}  # As a text, it might pass for a reading of the clock.
     return source

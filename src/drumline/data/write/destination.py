@@ -162,7 +162,7 @@ class Destination:
         with ThreadPoolExecutor(REQUESTS_AT_ONCE) as threads:
             return list(chain.from_iterable(threads.map(self.s3.delete_many, batches)))
 
-    def check_store(self, scratch: str) -> None:
+    def check_store(self, scratch: str, copies: bool = True) -> None:
         """Without conditional writes, two writers could both win. A rival may delete the file meanwhile."""
         if not self.s3:
             return
@@ -173,7 +173,8 @@ class Destination:
                 "the store ignores `If-None-Match: *`, without which two writers could mix their rows. "
                 "Nothing was written. Use a store or gateway that honours it"
             )
-        check_copies(self.s3, scratch)
+        if copies:
+            check_copies(self.s3, scratch)
         self.s3.delete(scratch)  # A user who may not would leave markers in the table.
 
     def make_folder(self, path: str) -> None:

@@ -46,24 +46,25 @@ class Folder:
         options: Mapping[str, Any],
         partition_by: tuple[str, ...] = (),
         named: NamedPartitions | None = None,
+        operator: str = "write_parquet",
     ) -> None:
-        self.name, self.partition_by, self.named = name, partition_by, named
+        self.name, self.partition_by, self.named, self._operator = name, partition_by, named, operator
         if name.startswith(SCHEME):
             self.destination, self.url = Destination(S3Client(options)), name.rstrip("/")
         elif "://" in name or not name:
-            raise PlanError(f"write_parquet: {name!r} is neither a path nor an {SCHEME} URL.")
+            raise PlanError(f"{operator}: {name!r} is neither a path nor an {SCHEME} URL.")
         else:
             self.destination, self.url = Destination(None), absolute_path(name)
             if goes_with_the_job(self.url):
                 raise PlanError(
-                    f"write_parquet: {name} would be in {self.url}, which is deleted when the job ends. The "
+                    f"{operator}: {name} would be in {self.url}, which is deleted when the job ends. The "
                     "node cannot enter the folder that the job was submitted from. Give an absolute path "
                     f"that all nodes share, or an {SCHEME} URL."
                 )
         self.path = self.url.removeprefix(SCHEME)
         with self.naming_errors():
             if self.destination.is_file(self.path):
-                raise PlanError(f"write_parquet: {name} is a file. It needs a folder.")
+                raise PlanError(f"{operator}: {name} is a file. It needs a folder.")
         self._real = functools.cache(os.path.realpath)
         self._is_named = functools.cache(lambda below: not named or bool(named.among([below])))
         self.before: list[Entry] = []
@@ -310,7 +311,7 @@ class Folder:
         except OSError as error:
             if isinstance(error, Error):
                 raise
-            raise Error(f"write_parquet: {self.name}: {error}") from None
+            raise Error(f"{self._operator}: {self.name}: {error}") from None
 
 
 def _is_record(entry: Entry) -> bool:

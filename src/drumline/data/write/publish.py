@@ -66,7 +66,7 @@ def prepare(session: Session, folder: Folder, overwrite: bool = True) -> None:
     """Bring the commits that others have begun to an end, and note what the folder then holds."""
     with folder.naming_errors():
         rivals = folder.rivals(stagings := folder.stagings())
-        session.run(_confirm(session))
+        session.run(confirm(session))
         if rivals and not overwrite:
             folder.look()
             if folder.before:  # The call may be refused, and then neither write would be made.
@@ -92,7 +92,7 @@ async def write_parquet(
             except (Error, OSError):
                 await in_turn(write.check_not_stopped)
                 raise
-            await _confirm(session)
+            await confirm(session)
             await in_turn(write.commit, partial(_spread, query, folder, loop), note)
         finally:
             query.close()
@@ -107,14 +107,14 @@ def drop_partitions(session: Session, folder: Folder, tag: str) -> None:
         try:
             write.begin()
             write.close([], None)
-            session.run(_confirm(session))
+            session.run(confirm(session))
             write.commit()
         finally:
             with contextlib.suppress(OSError):
                 write.clean_up()
 
 
-async def _confirm(session: Session) -> None:
+async def confirm(session: Session) -> None:
     """Raises `FencedError` if this process has been replaced."""
     worker = current_worker() if in_worker() else None
     lease, incarnation = (worker.lease, worker.node.incarnation) if worker else (None, 0)
@@ -137,7 +137,7 @@ def _spread(query: Query, folder: Folder, loop: asyncio.AbstractEventLoop, moves
 async def _stage(query: Query, folder: Folder, staging: Staging) -> tuple[list[str], pl.Schema | None]:
     flow = await plan_last_stage(query)
     if keys := folder.partition_by:
-        flow = await _with_few_keys(query, flow, keys)
+        flow = await with_few_keys(query, flow, keys)
     notes = footer_notes(plan := query.pinned.plan) | await asyncio.to_thread(codes.footer_notes, plan)
     sink = WriteParquet(staging.files, staging.path, flow.keep_frames and not keys, keys, notes)
     sink = replace(sink, named=folder.named, follows_function=await asyncio.to_thread(calls_functions, plan))
@@ -167,7 +167,7 @@ async def _with_one_schema(
     return names
 
 
-async def _with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
+async def with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow:
     """The same rows, with few keys in each partition. The first partition stands for all."""
     if flow.partitions <= 1:
         return flow

@@ -127,7 +127,8 @@ class WriteCall:
 
 def overlap_among(calls: Sequence[Any]) -> str | None:
     """Why these stored calls cannot be made side by side, if one writes where another writes or reads."""
-    urls = [(each.target.folder().real_url, each) for each in calls if isinstance(each, WriteCall)]
+    writes = (each for each in calls if isinstance(each, WriteCall) or each.fields().get("is_delta"))
+    urls = [(each.target.folder().real_url, each) for each in writes]
     writers, real = dict(urls), cache(os.path.realpath)
 
     def rival_of(call: object, folder: str) -> WriteCall | None:

@@ -1,0 +1,139 @@
+"""A write to a Delta table is made exactly once, wherever its process is killed or paused."""
+
+import os
+import shutil
+import signal
+import textwrap
+
+import deltalake
+import polars as pl
+import pytest
+
+from tests.steps.keyed_job import Night
+from tests.support.processes import is_running
+from tests.support.waiting import wait_for
+
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
+HELPERS = """
+from drumline.data.lake.delta_log import Version
+
+def add(rows, mode="append", **options):
+    return dl.later(rows.write_delta, TABLE, mode=mode, storage_options=OPTIONS, **options)
+
+def rival(*ids):
+    import deltalake
+    return lambda: deltalake.write_deltalake(TABLE, pl.DataFrame(dict(id=ids)), mode="append")
+
+def pause_at_commit():
+    def plant(real=Version.commit):
+        def paused(*arguments):
+            if first_time("paused"):
+                tally("pid", str(os.getpid()))
+                while not os.path.exists("woken"):
+                    time.sleep(0.01)
+            return real(*arguments)
+        Version.commit = paused
+    plant(), with_its_calls(plant)
+"""
+
+
+class DeltaNight(Night):
+    def put(self, name, *ids):
+        deltalake.write_deltalake(path := self.folder / "table", pl.DataFrame({"id": ids}), mode="append")
+        for file in path.rglob("*.*") if self.s3 else ():
+            self.s3.objects[str(file.relative_to(self.folder))] = file.read_bytes()
+
+    def write(self, source):
+        return super().write(HELPERS + textwrap.dedent(source))
+
+    def step(self, fault, call="add(rows_of(1))"):
+        return self.write(f"@dl.step(repeatable=True)\ndef grow():\n    {fault}\n    return {call}")
+
+    def ids(self, name="table"):
+        """From a copy of the bucket, since the library's threads stay in the network of their first test."""
+        if self.s3:
+            shutil.rmtree(self.folder / name)
+            for key, data in self.s3.objects.items():
+                (self.folder / key).parent.mkdir(parents=True, exist_ok=True)
+                (self.folder / key).write_bytes(data)
+        return sorted(pl.read_delta(str(self.folder / name))["id"])
+
+    def stray_files(self):
+        live = deltalake.DeltaTable(self.folder / "table").file_uris()
+        return set(map(str, self.folder.glob("table/drumline-*/**/*.parquet"))) - set(live)
+
+
+@pytest.fixture
+def night(shared_cluster, tmp_path):
+    return DeltaNight(shared_cluster, tmp_path)
+
+
+@pytest.fixture(params=["disk", "s3"])
+def anywhere(request, shared_cluster, tmp_path):
+    s3 = request.getfixturevalue("s3_store") if request.param == "s3" else None
+    return DeltaNight(shared_cluster, tmp_path, s3)
+
+
+BEFORE, AFTER = "die_at(Version, 'commit')", "die_at(Version, 'commit', after=True)"
+SHIFTED = "dl.concat([dl.read_delta(TABLE, storage_options=OPTIONS).select(pl.col('id') + 1), rows_of(0)])"
+
+
+@pytest.mark.parametrize("fault", [BEFORE, AFTER], ids=["before", "after"])
+@pytest.mark.parametrize(
+    "call", ["add(rows_of(1))", f"add({SHIFTED}, 'merge', on='id')"], ids=["append", "merge"]
+)
+def test_a_write_is_made_once_wherever_its_process_is_lost(anywhere, fault, call):
+    assert anywhere.step(fault, call).submit() == 0
+    assert anywhere.has_died() and anywhere.ids() == [0, 1] and not anywhere.stray_files()
+
+
+@pytest.mark.parametrize("fault", [BEFORE, AFTER], ids=["before", "after"])
+def test_a_table_is_created_once(anywhere, fault):
+    shutil.rmtree(anywhere.folder / "table") if not anywhere.s3 else anywhere.s3.objects.clear()
+    assert anywhere.step(fault, "add(rows_of(1), 'error')").submit() == 0
+    assert anywhere.has_died() and anywhere.ids() == [1] and not anywhere.stray_files()
+
+
+def test_a_stored_merge_does_not_undo_a_later_correction(night):
+    assert night.step("die_once_stored(rival(1))", "add(rows_of(1), 'merge', on='id')").submit() == 1
+    assert "has changed" in night.output and "--redo its step" in night.output
+    assert night.submit("--redo", "grow") == 0 and night.ids() == [0, 1]
+
+
+def test_a_table_that_a_consumer_took_is_not_delivered_twice(night):
+    shutil.rmtree(night.folder / "table")
+    night.step("die_at(Version, 'commit', after=True, meanwhile=lambda: os.rename('table', 'taken'))")
+    assert night.submit() == 1 and "no longer shows" in night.output
+    assert night.ids("taken") == [1] and not (night.folder / "table").exists()
+
+
+def test_a_plain_program_is_told_whether_its_write_was_made(night):
+    assert night.write(f"{AFTER}\nrows_of(1).write_delta(TABLE, mode='append')").submit() == 75
+    assert "table: made" in night.output and night.ids() == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("source", "code", "ids"),
+    [
+        ("dl.step(lambda: pause_at_commit() or add(rows_of(1)), name='grow')", 0, [0, 1]),
+        ("pause_at_commit()\nrows_of(1).write_delta(TABLE, mode='append')", 75, [0]),
+    ],
+    ids=["stored", "plain"],
+)
+def test_a_committer_that_wakes_changes_nothing(cluster, tmp_path, source, code, ids):
+    night = DeltaNight(cluster, tmp_path).write(source)
+    job = night.start()
+    pid = int(wait_for(lambda: night.text("pid"), "the first attempt to stop"))
+    cluster.freeze(next(id for id in ("n0", "n1", "n2") if cluster.pid(id) == os.getpgid(pid)))
+    ended = job.wait(check=False)
+    assert ended.returncode == code and ("table: not made" in ended.output) == bool(code) and is_running(pid)
+    (tmp_path / "woken").touch()
+    os.kill(pid, signal.SIGCONT)  # Alone, or its node would end it at once.
+    wait_for(lambda: not is_running(pid), "the first attempt to end")
+    assert night.ids() == ids and not night.stray_files()
+
+
+def test_two_calls_of_a_step_do_not_write_one_table(night):
+    assert night.step("pass", "dict(a=add(rows_of(1)), b=add(rows_of(2)))").submit() == 1
+    assert "overlap" in night.output and night.ids() == [0]
