@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Files whose columns drift](schema-drift.md)
 - [A night costs its window](pruning.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
+- [Writing Delta Lake tables](delta-writes.md)
 - [Knowing that every reader had the same input](input-digests.md)
 - [Keeping links and disks busy while cores parse](reading-ahead.md)
 

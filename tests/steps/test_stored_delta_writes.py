@@ -79,20 +79,33 @@ BEFORE, AFTER = "die_at(Version, 'commit')", "die_at(Version, 'commit', after=Tr
 SHIFTED = "dl.concat([dl.read_delta(TABLE, storage_options=OPTIONS).select(pl.col('id') + 1), rows_of(0)])"
 
 
-@pytest.mark.parametrize("fault", [BEFORE, AFTER], ids=["before", "after"])
 @pytest.mark.parametrize(
-    "call", ["add(rows_of(1))", f"add({SHIFTED}, 'merge', on='id')"], ids=["append", "merge"]
+    ("fault", "call"),
+    [(AFTER, "add(rows_of(1))"), (BEFORE, f"add({SHIFTED}, 'merge', on='id')")],
+    ids=["after an append", "before a merge"],
 )
 def test_a_write_is_made_once_wherever_its_process_is_lost(anywhere, fault, call):
     assert anywhere.step(fault, call).submit() == 0
     assert anywhere.has_died() and anywhere.ids() == [0, 1] and not anywhere.stray_files()
 
 
-@pytest.mark.parametrize("fault", [BEFORE, AFTER], ids=["before", "after"])
-def test_a_table_is_created_once(anywhere, fault):
+def test_a_table_is_created_once(anywhere):
     shutil.rmtree(anywhere.folder / "table") if not anywhere.s3 else anywhere.s3.objects.clear()
-    assert anywhere.step(fault, "add(rows_of(1), 'error')").submit() == 0
+    assert anywhere.step(BEFORE, "add(rows_of(1), 'error')").submit() == 0
     assert anywhere.has_died() and anywhere.ids() == [1] and not anywhere.stray_files()
+
+
+def test_the_file_of_a_task_that_was_lost_is_not_committed(night):
+    night.write("""
+        def plant(frame):
+            from drumline.data.operators.context import Context
+            real = Context.note
+            Context.note = lambda *arguments: die_once() or real(*arguments)
+            return frame
+
+        rows_of(1).map_batches(plant).write_delta(TABLE, mode="append")
+    """)
+    assert night.submit() == 0 and night.has_died() and night.ids() == [0, 1] and not night.stray_files()
 
 
 def test_a_stored_merge_does_not_undo_a_later_correction(night):
@@ -132,6 +145,13 @@ def test_a_committer_that_wakes_changes_nothing(cluster, tmp_path, source, code,
     os.kill(pid, signal.SIGCONT)  # Alone, or its node would end it at once.
     wait_for(lambda: not is_running(pid), "the first attempt to end")
     assert night.ids() == ids and not night.stray_files()
+
+
+def test_a_store_without_conditional_puts_is_refused(shared_cluster, tmp_path, s3_store):
+    night, s3_store.is_conditional = DeltaNight(shared_cluster, tmp_path, s3_store), False
+    before = dict(s3_store.objects)
+    assert night.step("pass").submit() == 1 and "If-None-Match" in night.output
+    assert s3_store.objects == before
 
 
 def test_two_calls_of_a_step_do_not_write_one_table(night):

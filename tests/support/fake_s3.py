@@ -122,7 +122,9 @@ class _Handler(BaseHTTPRequestHandler):
             if is_refused and request.key in self.s3.objects:
                 return self.reply(412, _xml(Error=_xml(Code="PreconditionFailed")))
             self.s3.objects[request.key] = data
-        self.reply(200, _xml(CopyObjectResult=_xml(ETag=_etag(data))) if source else "")
+        self.reply(
+            200, _xml(CopyObjectResult=_xml(ETag=_etag(data))) if source else "", {"ETag": _etag(data)}
+        )
 
     def on_begin(self, request):
         self.s3.uploads[upload := uuid.uuid4().hex] = b""

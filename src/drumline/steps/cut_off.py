@@ -106,7 +106,7 @@ def _is_written(deed: Deed) -> bool | None:
     from drumline.data.lake import delta_writes  # Other jobs are spared the engine's imports.
     from drumline.data.write import writes
 
-    return (delta_writes if deed.fields.get("is_delta") else writes).settle(deed)
+    return delta_writes.settle(deed) if deed.fields.get("is_delta") else writes.settle(deed)
 
 
 def _fate_of(deed: Deed, error: BaseException | None) -> str:

@@ -139,6 +139,7 @@ def test_rows_are_read_in_the_order_in_which_they_were_written(tmp_path):
         (trips().with_columns(more=1), {"mode": "overwrite"}, "no column 'more'"),
         (trips().cast({"minutes": pl.String}), {"mode": "append"}, "Cast it"),
         (trips(FIRST[0]).with_columns(minutes=0.5), {"mode": "append"}, "cannot hold exactly"),
+        (trips(FIRST[0]).with_columns(trip=1.5), {"mode": "merge", "on": "trip"}, "cannot hold exactly"),
     ],
 )
 def test_a_bad_call_changes_nothing(table, frame, options, message):
@@ -175,14 +176,14 @@ def test_types_keep_their_values(tmp_path):
             pl.Series("bytes", [b"\xff", None]),
         ]
     )
-    write(frame, tmp_path)
-    write(
-        frame.clear(1).with_columns(small=None, vector=pl.lit([None])).drop_nulls(), tmp_path, mode="append"
-    )
-    assert (types := dl.read_delta(tmp_path).schema)["small"] == pl.Int16
+    write(frame.head(1), tmp_path)
+    write(frame.tail(1).with_columns(small=None), tmp_path, mode="append")
+    write(frame.head(1), tmp_path, mode="merge", on=["kind", "zoned"])
+    types = dl.read_delta(tmp_path).schema
+    assert types["small"] == pl.Int16
     for each in readings(tmp_path):
-        assert_frame_equal(each.cast(dict(types)), frame.cast(dict(types)))
-    assert dl.read_delta(tmp_path).collect()["zoned"][0] == datetime(2027, 1, 1, 3, 0, 0, 5, UTC)
+        assert_frame_equal(each.cast(dict(types)), frame.cast(dict(types)), check_row_order=False)
+    assert dl.read_delta(tmp_path).collect()["zoned"].max() == datetime(2027, 1, 1, 3, 0, 0, 5, UTC)
 
 
 @pytest.mark.parametrize(
@@ -231,7 +232,7 @@ def test_an_empty_text_is_no_partition(tmp_path):
     [
         "n = 9007199254740993",
         "n is null",
-        "x > 1.5",
+        "x > 1",
         "long > 'z'",
         "long = 'a'",
         "short >= 'é'",
@@ -327,10 +328,20 @@ def test_a_rivals_row_is_never_lost(table, monkeypatch, options, rivals_row, goe
     if goes_through:
         write(trips((4, 3, 40)), table, **options)
     else:
-        with pytest.raises(dl.Error, match="has changed.*Nothing was written"):
+        with pytest.raises(dl.Error, match=r"has changed.*Nothing was written"):
             write(trips((4, 3, 40)), table, **options)
     assert rows_of(table) == sorted([*FIRST, rivals_row, *[(4, 3, 40)] * goes_through])
     assert set(map(str, table.rglob("*.parquet"))) == live_files(table)
+
+
+def test_the_log_gets_checkpoints_that_remember_each_write(table):
+    deltalake.DeltaTable(table).alter.set_table_properties({"delta.checkpointInterval": "2"})
+    for minutes in range(3):
+        write(trips((1, 1, minutes)), table, mode="merge", on="trip")
+    tag = json.loads((table / f"_delta_log/{2:020}.json").read_text().splitlines()[-1])["txn"]["appId"]
+    [os.remove(table / f"_delta_log/{number:020}.json") for number in range(3)]
+    assert deltalake.DeltaTable(table).transaction_version(tag) is not None
+    assert rows_of(table) == [(1, 1, 2), *FIRST[1:]]
 
 
 def test_a_merge_does_not_bring_back_a_row_that_a_rival_deleted(table, monkeypatch):

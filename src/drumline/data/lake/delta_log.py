@@ -49,7 +49,7 @@ class Version:
             with library_errors(folder.name), suppress(self._library.exceptions.TableNotFoundError):
                 self.table = DeltaTable(folder.url, number, options)
         self.id, self.number = (self.table.id, int(self.table.state)) if self.table else ("", -1)
-        self._opened: Any = self.table and self.table.opened
+        self._opened: Any = self.table.opened if self.table else None
         self.settings: Mapping[str, str] = self._opened.metadata().configuration if self.table else {}
 
     @cached_property
@@ -114,7 +114,10 @@ class Version:
         actions += [library.RemoveAction(unquote(each.url), True, now, each.size) for each in old]
         noted = [library.Transaction(tag, maker, now)]
         once = {"commit_properties": library.CommitProperties(max_commit_retries=0, app_transactions=noted)}
-        once["partition_by"] = list(shape.keys)
+        once |= {
+            "partition_by": list(shape.keys),
+            "post_commithook_properties": library.PostCommitHookProperties(),
+        }
 
         def extend(table: Any) -> None:
             table.create_write_transaction(actions, "append", table.schema(), **once)

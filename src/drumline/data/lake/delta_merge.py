@@ -41,12 +41,14 @@ class Merge:
         self._keys = self._rows.select(on)
         counted = self._keys.group_by(on).len(_COUNT)
         odd = counted.filter((pl.col(_COUNT) > 1) | pl.any_horizontal(cs.by_name(on).is_null())).head(1)
-        for key in odd.drop(_COUNT).to_dicts():
-            if None in key.values():
-                raise PlanError(f"write_delta: a row has the key {key}, and a null matches nothing. Drop it.")
+        for found in odd.drop(_COUNT).to_dicts():
+            if None in found.values():
+                raise PlanError(
+                    f"write_delta: a row has the key {found}, and a null matches nothing. Drop it."
+                )
             raise PlanError(
-                f"write_delta: {odd[_COUNT].item()} rows have the key {key}, so the merge cannot tell which "
-                f"is right. Choose first, as with sort(...).unique({self._on}, keep='last')."
+                f"write_delta: {odd[_COUNT].item()} rows have the key {found}, so the merge cannot tell "
+                f"which is right. Choose first, as with sort(...).unique({self._on}, keep='last')."
             )
         inner = [key for key in shape.keys if key in on]
         self._inner = {key: set(self._keys.select(key).unique().collect()[key]) for key in inner}
@@ -60,7 +62,7 @@ class Merge:
     def holders(self, version: Version) -> list[Entry]:
         """The files that have any of the keys."""
         snapshot = version.snapshot
-        passes = may_pass(snapshot, reduce(and_, self._within, pl.lit(True))) if snapshot.entries else []
+        passes = may_pass(snapshot, reduce(and_, self._within, pl.lit(True)))
         near = [each for each in compress(snapshot.entries, passes) if is_among(each.partition, self._inner)]
         if unknown := [each for each in near if (each.path, each.deleted) not in self._holds]:
             matches = _scan(version, unknown, _PATH).join(self._keys, on=self._on, how="semi")

@@ -100,13 +100,10 @@ class DeltaCall:
                 "on=, or mode='overwrite', which deletes all old rows unless partitions= names some."
             )
         shape = _shape(plan, target, newest)
-        # Rows that were read from the table stand for it as it was then, unless that version was chosen.
-        listings = filter(None, (listing_of(source) for _, source, _ in listings_of(pin(plan))))
-        read = [int(each.state) for each in listings if each.table.id == newest.id and not each.is_stated]
         tag, named = secrets.token_hex(8), _named(target.partitions, shape)
         lasting = target._replace(name=folder.url, keys=shape.keys, partitions=None)
         files, prefix = f"{FILES}{newest.number + 1:010}-{tag}", new_prefix(current_session())
-        return cls(inputs, lasting, named, newest.id, min([newest.number, *read]), files, tag, prefix)
+        return cls(inputs, lasting, named, newest.id, _base_of(plan, target, newest), files, tag, prefix)
 
     def fields(self) -> dict[str, Any]:
         name, own = self.target.name, {"tag": self.tag, "kept": [self.prefix], "is_delta": True}
@@ -124,6 +121,15 @@ class DeltaCall:
         if not is_made:
             plan = self.inputs["data"].revived()
             attempt.make(plan, f"{self.prefix}{versions_of(plan)}-")
+
+
+def _base_of(plan: Plan, target: Target, newest: Version) -> int:
+    """Rows that were read from the table stand for it as it was then, unless that version was chosen."""
+    if target.mode == "append" or not newest.table:
+        return newest.number
+    listings = filter(None, (listing_of(source) for _, source, _ in listings_of(pin(plan))))
+    read = [int(each.state) for each in listings if each.table.id == newest.id and not each.is_stated]
+    return min([newest.number, *read])
 
 
 def _shape(plan: Plan, target: Target, version: Version) -> Shape:
@@ -278,7 +284,7 @@ class _Attempt:
                 f"write_delta: {missing[0]}, which a node wrote, is not in {table}. All nodes must share "
                 "that folder, and no vacuum may take new files. Nothing was written."
             )
-        own = {"maker": self._id, "number": tried.number + 1}
+        own: dict[str, Any] = {"maker": self._id, "number": tried.number + 1}
         offer = {**own, "table": tried.id, "file": min(self._sizes, default="")}
         if self._deed.entry:  # A later process must know of this number before it is tried.
             body = dumps((replace(self._call, inputs={}), shape), "storage_options")
