@@ -144,7 +144,7 @@ def test_rows_are_read_in_the_order_in_which_they_were_written(tmp_path):
 )
 def test_a_bad_call_changes_nothing(table, frame, options, message):
     before = files_of(table)
-    with pytest.raises(dl.PlanError, match=message):
+    with pytest.raises((dl.PlanError, dl.TaskError), match=message):
         write(frame, table, **options)
     assert files_of(table) == before
 

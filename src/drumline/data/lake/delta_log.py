@@ -50,7 +50,7 @@ class Version:
                 self.table = DeltaTable(folder.url, number, options)
         self.id, self.number = (self.table.id, int(self.table.state)) if self.table else ("", -1)
         self._opened: Any = self.table.opened if self.table else None
-        self.settings: Mapping[str, str] = self._opened.metadata().configuration if self.table else {}
+        self.settings: Mapping[str, str] = self._opened.metadata().configuration if self._opened else {}
 
     @cached_property
     def snapshot(self) -> Snapshot:
