@@ -29,6 +29,8 @@ A stored call keeps the version of its `dl.later`. Taking the newest would let a
 
 Six threads made 72 appends and read-and-increment merges on three keys, beginning with no table. All 40 appends were there once, 15 merges were refused, and the counters equalled the 17 that were not.
 
+Three merges of 400,000 rows and an append, as steps, gave the same rows in the same order on a disk, in SeaweedFS, and in SeaweedFS with a node killed.
+
 ## Traps
 
 - **A removal is matched by the path's spelling.** The library escapes the path anew, so a file that another writer logged as `x%2Dy` stayed live beside its rewritten rows, with no error. Such a file is refused. So is one with a deletion vector, which the library's removal cannot name.
