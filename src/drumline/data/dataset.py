@@ -520,10 +520,10 @@ class Dataset:
         "error" refuses a table that has rows. "overwrite" replaces them all, or those in `partitions`.
         With "merge", each row replaces those that have its key `on`, or is added.
         """
+        from drumline.data.lake.delta_writes import Target, write  # It would delay every start.
+
         keys = None if partition_by is None else _names(partition_by)
-        engine.write_delta(
-            self.plan, os.fspath(path), storage_options or {}, mode, _names(on), keys, partitions
-        )
+        write(self.plan, Target(os.fspath(path), storage_options or {}, mode, _names(on), keys, partitions))
 
     def explain(self) -> str:
         """The stages that would run, after optimisation. After a run, also each stage's rows and time."""

@@ -107,6 +107,15 @@ def test_a_merge_rewrites_only_the_files_that_hold_its_keys(tmp_path):
     assert dl.read_delta(tmp_path).collect()["trip"].to_list() == [1, 5, 3, 6, 2, 4]
 
 
+@pytest.mark.parametrize("grouped", [False, True])
+def test_a_merge_takes_many_blocks(tmp_path, grouped):
+    dl.range(3000, 6).with_columns(v=0).write_delta(tmp_path)
+    rows = dl.range(2000, 5).select(id=pl.col("id") * 2, v=1)
+    (rows.repartition(by="id").sort("v") if grouped else rows).write_delta(tmp_path, mode="merge", on="id")
+    expected = [(id, 1 - id % 2) for id in range(4000) if id < 3000 or id % 2 == 0]
+    assert sorted(pl.read_delta(str(tmp_path)).rows()) == expected
+
+
 def test_a_merge_opens_no_other_partition_if_its_key_names_them(table):
     [os.remove(each) for each in live_files(table) if "day=2" in each]
     write(trips((3, 1, 0), (9, 3, 0)), table, mode="merge", on=["trip", "day"])

@@ -40,6 +40,7 @@ from drumline.runtime.replay import effects
 from drumline.runtime.replay.deeds import Deed, Siblings, put_off
 from drumline.runtime.replay.job_log import job_log
 from drumline.runtime.session.connecting import current_session
+from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 _MODES = "error", "append", "overwrite", "merge"
 
@@ -60,6 +61,7 @@ class Target(NamedTuple):
 
 
 def write(plan: Plan, target: Target) -> None:
+    refuse_in_a_workers_import("write_delta")
     if target.mode not in _MODES:
         raise PlanError(f"write_delta: mode must be one of {_MODES}, not {target.mode!r}.")
     if bool(target.on) != (target.mode == "merge"):
