@@ -53,7 +53,21 @@ Three merges of 400,000 rows and an append, as steps, gave the same rows in the 
 | | Wall s | 3.26 (2.94-3.47) | 3.10 (2.96-4.00) | 0.66 |
 | 1,000 | Wall s | 0.13 (0.13-0.22) | 0.12 (0.11-0.15) | 0.33 |
 
+## An independent check (a model)
+
+It lost, doubled and changed no row.
+
+| Tried | Result |
+|---|---|
+| 155 random histories of eight operations, ours and the library's (append, delete, compact, checkpoint, full vacuum), with 13 types of key and odd partitions | Each equalled a Polars model, through four readers with filters |
+| Merges of 6 million float keys with NaN, -0.0 and nulls, and of 2 million texts that share 70 characters | Equal to the model |
+| The library's delete, update, merge, overwrite and compaction, begun before our merge | It saw each conflict |
+| A commit's PUT held while its process was killed and retried, its answer lost, or a rival's put first, also for a creation | Once each time |
+| A power cut that leaves the commit empty | Readers take it for a commit of nothing, and the write is made again. If it was the table's first, the table is refused until that file is deleted |
+| A table that forgets its ids at once | The write fails in doubt, and is not repeated |
+
+It found [a broken change data feed](bugs/delta-removal-without-partition.md), [files left unsynced](bugs/delta-log-partly-synced.md) and [a needless doubt](bugs/delta-stop-taken-for-the-write.md).
+
 ## Not tried
 
 Spark, Amazon's S3, and DuckDB's own Delta extension. The tests give DuckDB the library's Arrow dataset.
-On a disk the library does not sync its commit, and we do so just after it. A power cut between the two may leave an empty file in the log, which no test has produced.

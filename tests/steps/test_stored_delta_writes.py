@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import textwrap
+import threading
 
 import deltalake
 import polars as pl
@@ -157,3 +158,37 @@ def test_a_store_without_conditional_puts_is_refused(shared_cluster, tmp_path, s
 def test_two_calls_of_a_step_do_not_write_one_table(night):
     assert night.step("pass", "dict(a=add(rows_of(1)), b=add(rows_of(2)))").submit() == 1
     assert "overlap" in night.output and night.ids() == [0]
+
+
+def test_a_commit_that_a_power_cut_has_emptied_is_made_again(night):
+    empty = f"open('table/_delta_log/{1:020}.json', 'w').close()"
+    assert night.step(f"die_at(Version, 'commit', after=True, meanwhile=lambda: {empty})").submit() == 0
+    assert night.has_died() and night.ids() == [0, 1] and not night.stray_files()
+
+
+@pytest.mark.parametrize(("fault", "ids"), [(BEFORE, [0]), (AFTER, [0, 1])], ids=["before", "after"])
+def test_a_table_that_forgets_its_writes_says_not_made_only_if_that_is_so(night, fault, ids):
+    forgets = {"delta.setTransactionRetentionDuration": "interval 0 seconds"}
+    deltalake.DeltaTable(night.folder / "table").alter.set_table_properties(forgets)
+    assert night.write(f"{fault}\nrows_of(1).write_delta(TABLE, mode='append')").submit() == 75
+    assert night.ids() == ids and ("table: not made" in night.output) == (ids == [0])
+
+
+def test_a_creation_that_reaches_the_store_after_its_retry_changes_nothing(
+    shared_cluster, tmp_path, s3_store
+):
+    night, held, released = DeltaNight(shared_cluster, tmp_path, s3_store), [], threading.Event()
+
+    def hold(request):
+        if request.action == "PUT" and "_delta_log" in request.key and not held:
+            held.append(threading.current_thread())
+            os.kill(int(night.text("pid")), signal.SIGKILL)
+            released.wait()
+
+    s3_store.objects.clear()
+    s3_store.refuse = hold
+    (tmp_path / "woken").touch()
+    code = night.step("pause_at_commit()").submit()
+    released.set()
+    held[0].join()
+    assert code == 0 and night.ids() == [1] and not night.stray_files()

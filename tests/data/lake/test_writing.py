@@ -4,6 +4,7 @@ import json
 import os
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from functools import partial
 from random import Random
 
 import deltalake
@@ -382,3 +383,24 @@ def test_rows_of_the_table_itself_replace_only_what_they_have_seen(table):
     assert rows_of(table) == [*FIRST[:2], (3, 2, 31), (4, 1, 40)]
     dl.read_delta(table, version=0).write_delta(table, mode="overwrite")
     assert rows_of(table) == list(FIRST)
+
+
+def test_a_change_data_feed_shows_an_overwrite(table):
+    set_property("delta.enableChangeDataFeed")(table)
+    write(trips((4, 2, 40)), table, mode="overwrite", partitions={"day": [2]})
+    changes = pl.DataFrame(pa.table(deltalake.DeltaTable(table).load_cdf(2).read_all()))
+    assert sorted(changes.select("trip", "day", "_change_type").rows()) == [
+        (3, 2, "delete"),
+        (4, 2, "insert"),
+    ]
+
+
+def test_a_commit_and_its_checkpoint_are_synced_though_a_rival_has_followed(table, monkeypatch):
+    deltalake.DeltaTable(table).alter.set_table_properties({"delta.checkpointInterval": "1"})
+    real, synced = Version.commit, set()
+    rival = partial(deltalake.write_deltalake, table, trips((5, 1, 0)), mode="append")
+    monkeypatch.setattr(Version, "commit", lambda *all: (real(*all), rival()))
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.add(os.fstat(fd).st_ino))
+    write(trips((4, 3, 40)), table, mode="append")
+    made = [*table.glob(f"_delta_log/{2:020}.*"), table / "_delta_log/_last_checkpoint"]
+    assert len(made) == 3 and {each.stat().st_ino for each in made} <= synced

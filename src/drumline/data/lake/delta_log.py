@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import Any
@@ -15,7 +15,7 @@ import pyarrow as pa
 from drumline.data.files.enclosing import Enclosing
 from drumline.data.lake.columns import types_of
 from drumline.data.lake.delta import DeltaTable, with_store
-from drumline.data.lake.delta_rows import NewFile, Shape
+from drumline.data.lake.delta_rows import NewFile, Shape, key_text
 from drumline.data.lake.listing import library_errors
 from drumline.data.lake.snapshot import Entry, Snapshot, require
 from drumline.data.write.output_folder import Folder
@@ -111,7 +111,9 @@ class Version:
         """Makes the very next version, or raises. The library's own retries would not see all conflicts."""
         library, now = self._library.transaction, int(time.time() * 1000)
         actions = [library.AddAction(e.path, e.size, e.partition, now, True, e.statistics) for e in new]
-        actions += [library.RemoveAction(unquote(each.url), True, now, each.size) for each in old]
+        for each in old:  # A change data feed has only this action from which to tell the rows' partition.
+            texts = {key: key_text(value) for key, value in each.partition.items()}
+            actions.append(library.RemoveAction(unquote(each.url), True, now, each.size, texts))
         noted = [library.Transaction(tag, maker, now)]
         once = {"commit_properties": library.CommitProperties(max_commit_retries=0, app_transactions=noted)}
         once |= {
@@ -133,8 +135,15 @@ class Version:
         else:
             with_store(self._folder.url, self._options, create)
 
-    def log_file(self, number: int) -> str:
-        return f"{self._folder.path}/_delta_log/{number:020}.json"
+    def log_file(self, number: int, kind: str = "json") -> str:
+        return f"{self._folder.path}/_delta_log/{number:020}.{kind}"
+
+    def sync(self, numbers: Iterable[int]) -> None:
+        """The library leaves those commits, and their checkpoints, in the page cache."""
+        table = self._folder.path
+        own = [self.log_file(each, kind) for each in numbers for kind in ("json", "checkpoint.parquet")]
+        for path in *own, f"{table}/_delta_log/_last_checkpoint", f"{table}/_delta_log", table:
+            self._folder.destination.sync(path)
 
 
 def check_removable(entries: Sequence[Entry]) -> None:

@@ -43,6 +43,7 @@ from drumline.runtime.session.connecting import current_session
 from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 _MODES = "error", "append", "overwrite", "merge"
+_FORGETS = "delta.setTransactionRetentionDuration"
 
 
 class Target(NamedTuple):
@@ -171,6 +172,7 @@ class _Attempt:
         self._merge: Merge | None = None
         self._new: list[NewFile] = []
         self._sizes: dict[str, int] = {}  # Of all files in its folder.
+        self._offered: list[int] = []  # A process that has no log knows them only by this.
         self._may_be_live = False  # Whether the log may name them.
         self.newest = call.target.version()
 
@@ -184,15 +186,13 @@ class _Attempt:
 
     def _would_show(self, offer: Mapping[str, Any]) -> bool:
         newest, number = self.newest, offer["number"]
-        if "delta.setTransactionRetentionDuration" in newest.settings and newest.number >= number:
-            logged = self._files.read(newest.log_file(number))  # The table forgets old tags.
-            if not logged or self._call.tag.encode() in logged:
+        if newest.number >= number:  # A table may forget old tags.
+            logged = self._files.read(newest.log_file(number))
+            if f'"{self._call.tag}"'.encode() in logged if logged else _FORGETS in newest.settings:
                 return False
         if offer["table"]:
             return bool(offer["table"] == newest.id)
-        return not offer["file"] or self._files.is_file(
-            offer["file"]
-        )  # A new table may have been moved away.
+        return not offer["file"] or self._files.is_file(offer["file"])  # A new table may have been moved.
 
     def make(self, plan: Plan, prefix: str = "") -> None:
         with self._folder.naming_errors():
@@ -200,8 +200,9 @@ class _Attempt:
                 self._write(plan, prefix)
             except Exception:
                 with contextlib.suppress(Error, OSError):  # The attempt that has made it deletes our files.
-                    if not self._may_be_live and self._target.version().maker_of(self._call.tag) is not None:
-                        return self._deed.add("written")
+                    self.newest = self._target.version()
+                    if not self._may_be_live and self.outcome():
+                        return
                 raise
             finally:
                 if not self._may_be_live:
@@ -305,6 +306,7 @@ class _Attempt:
     def commit(self, shape: Shape, new: Sequence[NewFile], old: Sequence[Entry], tag: str) -> None:
         """Returns once the next number has been taken, by this commit or another."""
         tried, failure = self.newest, None
+        self._offered.append(tried.number + 1)
         try:
             tried.commit(shape, new, old, tag, self._id)
         except Exception as error:  # Only the log can tell: an answer may be lost, or a checkpoint fail.
@@ -323,13 +325,8 @@ class _Attempt:
     def _finish(self, maker: int) -> None:
         """No other attempt can commit now, so their files go, with those of tasks that ran twice."""
         table, offered = self._folder.path, [each.fields["number"] for each in self._deed.find("committing")]
-        with self._folder.naming_errors():  # The library leaves its commit in the page cache.
-            for path in (
-                *map(self.newest.log_file, {*offered, self.newest.number}),
-                f"{table}/_delta_log",
-                table,
-            ):
-                self._files.sync(path)
+        with self._folder.naming_errors():
+            self.newest.sync({*offered, *self._offered, self.newest.number})
         with contextlib.suppress(OSError):
             for each in self._files.entries(self._all_attempts):
                 if each.is_folder and os.path.basename(each.path.rstrip("/")) != str(maker):
