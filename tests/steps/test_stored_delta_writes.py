@@ -174,21 +174,28 @@ def test_a_table_that_forgets_its_writes_says_not_made_only_if_that_is_so(night,
     assert night.ids() == ids and ("table: not made" in night.output) == (ids == [0])
 
 
-def test_a_creation_that_reaches_the_store_after_its_retry_changes_nothing(
-    shared_cluster, tmp_path, s3_store
+@pytest.mark.parametrize("wins", [False, True])
+def test_a_creation_that_is_held_up_on_its_way_to_the_store_counts_once(
+    shared_cluster, tmp_path, s3_store, wins
 ):
     night, held, released = DeltaNight(shared_cluster, tmp_path, s3_store), [], threading.Event()
 
+    def release():
+        released.set()
+        held[0].join()
+
     def hold(request):
-        if request.action == "PUT" and "_delta_log" in request.key and not held:
+        is_commit = request.action == "PUT" and "_delta_log" in request.key
+        if is_commit and not held:
             held.append(threading.current_thread())
             os.kill(int(night.text("pid")), signal.SIGKILL)
             released.wait()
+        elif is_commit and wins:
+            release()
 
     s3_store.objects.clear()
     s3_store.refuse = hold
     (tmp_path / "woken").touch()
     code = night.step("pause_at_commit()").submit()
-    released.set()
-    held[0].join()
+    release()
     assert code == 0 and night.ids() == [1] and not night.stray_files()

@@ -295,9 +295,9 @@ class _Attempt:
         (session := current_session()).run(confirm(session))
         self._may_be_live = True
         self.commit(shape, self._new, old, self._call.tag)
-        if self.newest.maker_of(self._call.tag) == self._id:
+        if (maker := self.newest.maker_of(self._call.tag)) == self._id:
             return True
-        if not self._would_show(offer):
+        if maker is None and not self._would_show(offer):
             raise self._doubt("The table no longer shows it.")
         self._may_be_live = False
         self._deed.add("stopped", **own)
