@@ -160,7 +160,7 @@ class Cluster(Bench):
     def meaning(self, name):
         """What loading, a warm start and a resume would get."""
         program = self.program()
-        found = [self.answer(self.send(FindCheckpoint(name, [], warm))) for warm in (False, True)]
+        found = [self.answer(self.send(FindCheckpoint(name, warm))) for warm in (False, True)]
         try:
             found.append(self.answer(program.send(OpenRun(program.caller, 0, name, 1, 1, {}, True))).saved)
         except Error as error:

@@ -1,10 +1,8 @@
 """Which libraries have a version by which nodes can be compared."""
 
-import sys
-
 import pytest
 
-from drumline.runtime.code.ownership import installed_build, installed_version, library_name
+from drumline.runtime.code.ownership import installed_version
 
 
 @pytest.fixture
@@ -28,16 +26,6 @@ def test_each_part_of_a_namespace_package_has_its_own_version(install, tmp_path)
     install("units_time-3.4", "units/seconds/__init__.py")
     found = [installed_version(f"units.{name}", [str(tmp_path / "units")]) for name in ("metres", "seconds")]
     assert (installed_version("units"), found) == (None, ["1.2", "3.4"])
-
-
-@pytest.mark.parametrize("module", ["units", "units.metres"])
-def test_a_library_in_a_folder_that_a_worker_added_is_found_without_it(install, tmp_path, module):
-    install("units-1.2", f"{module.replace('.', '/')}.py")
-    name = library_name(module, [str(tmp_path / "units")] if "." in module else None)
-    build = installed_build(module)
-    sys.path.remove(str(tmp_path))
-    assert installed_build(name) == build != installed_build(module)
-    assert library_name("numpy", None) == "numpy"
 
 
 @pytest.mark.parametrize("preloaded", ["units", "wrapper"])

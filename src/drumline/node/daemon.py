@@ -7,7 +7,6 @@ import time
 
 import msgspec
 
-from drumline.node import disk
 from drumline.node.ailments import Checkup
 from drumline.node.attempts import Attempts
 from drumline.node.checkpoint_store import CheckpointStore
@@ -18,7 +17,6 @@ from drumline.node.forker import Forkers
 from drumline.node.interpreters import Interpreters
 from drumline.node.membership import LeaderSession
 from drumline.node.memory_watch import MemoryWatch
-from drumline.node.paths import states_of
 from drumline.node.processes import Process, Processes
 from drumline.node.profiler import Profiler
 from drumline.node.programs.drivers import Drivers
@@ -53,7 +51,6 @@ from drumline.protocol.node_messages import (
     Echo,
     HoldArtifact,
     ListParts,
-    LookAtPaths,
     NoteCommit,
     PruneArtifacts,
     ReadPart,
@@ -162,7 +159,6 @@ class NodeDaemon:
         self._routes.add(
             Echo, lambda _, echo: pool.ask(echo.via, Echo(), ECHO_TIMEOUT_S) if echo.via else echo.padding
         )
-        self._routes.add(LookAtPaths, lambda _, request: disk.look_apart(states_of, tuple(request.paths)))
         self._routes.add(GetTimeWithLeader, lambda *_: self._cut_off.time_with_leader_s)
         self._routes.add(GetAilments, lambda *_: self._checkup.ailments)
         self._routes.add(HoldArtifact, self._hold_artifact)

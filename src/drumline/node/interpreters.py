@@ -16,7 +16,7 @@ from drumline.errors import InputError
 from drumline.node import disk
 from drumline.node.processes import Processes
 from drumline.protocol.build import BUILD
-from drumline.protocol.libraries import Build, FindBuilds, UseLibraries
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.types import Caller, Libraries
 from drumline.rpc.background import BackgroundTasks
 from drumline.storage.artifact_client import digest_of
@@ -28,7 +28,7 @@ LONGEST_BUILD_S = 1800.0
 MESSAGE_BYTES = 4000
 LOCK_FILE, SIZE_FILE = "pylock.toml", "size"  # The second is written last, and touched at each use.
 CODE = "Drumline's code"
-_INSTALLER, _BUILD_FINDER = "drumline.node.installer", "drumline.runtime.code.build_finder"
+_INSTALLER = "drumline.node.installer"
 
 
 class Interpreters:
@@ -64,15 +64,6 @@ class Interpreters:
         if use.libraries.lock:
             self.latest = list(dict.fromkeys([python, *self.latest]))[:KEPT_WARM]
         return python
-
-    async def find_builds(self, request: FindBuilds) -> list[Build]:
-        python = await self.python_for(request.use)
-        asked = msgspec.json.encode([request.modules, request.python_path, request.import_path]).decode()
-        try:
-            found = await self._run(python or sys.executable, _BUILD_FINDER, asked)
-            return msgspec.json.decode(found, type=list[Build])
-        except (OSError, msgspec.DecodeError) as error:
-            raise InputError(f"node {self._node} could not look at the job's libraries: {error}") from None
 
     def keep_only_jobs(self, running: Collection[str]) -> None:
         self._prepared = {caller: each for caller, each in self._prepared.items() if caller.job in running}

@@ -20,7 +20,7 @@ from drumline.node.leases import LeaseTable
 from drumline.node.output import OutputPipe
 from drumline.node.processes import Exit, Process
 from drumline.node.wards import Wards
-from drumline.protocol.libraries import FindBuilds, UseLibraries
+from drumline.protocol.libraries import UseLibraries
 from drumline.protocol.node_messages import (
     RESET_EXIT_CODE,
     SignalWorker,
@@ -128,7 +128,6 @@ class Workers:
     def add_routes(self, routes: Routes) -> None:
         routes.add(StartWorker, self._start)
         routes.add(WarmUp, self._warm_up)
-        routes.add(FindBuilds, lambda _, request: self._interpreters.find_builds(request))
         routes.add(UseLibraries, lambda peer, use: self._warm_up(peer, WarmUp(use.caller, PLAIN, use)))
         routes.add(StopWorker, self._stop)
         routes.add(SignalWorker, self._signal)

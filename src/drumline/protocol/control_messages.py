@@ -485,7 +485,6 @@ class FindCheckpoint(Request[SavedCheckpoint | None], id=123):
     """The newest saved checkpoint of a name, or of a run's id."""
 
     name: str
-    without: list[str] = []  # Runs to pass over.
     prefers_finished: bool = False  # Also to a newer run that is still going.
     is_id: bool = False  # Then it is never taken for a name.
     parent: str | None = None  # With `is_id`: a newer run of its name from this job's child takes its place.

@@ -10,8 +10,6 @@ from drumline.rpc.frames import Request
 
 VARIABLE = "DRUMLINE_LIBRARIES"
 
-Build = tuple[str, float]  # A library's digest, or "" if it is missing, and when it was installed.
-
 
 class UseLibraries(Request[None], id=560):
     """To a node. It answers once it can start the job's workers, or raises `InputError`."""
@@ -19,15 +17,6 @@ class UseLibraries(Request[None], id=560):
     caller: Caller
     libraries: Libraries
     versions: dict[str, str]  # The program's, which the workers must share.
-
-
-class FindBuilds(Request[list[Build]], id=561):
-    """To a node: what a new worker of the job would import under these names. It may raise `InputError`."""
-
-    use: UseLibraries | None
-    modules: list[str]
-    python_path: str
-    import_path: list[str]
 
 
 def as_variables(libraries: Libraries) -> dict[str, str]:

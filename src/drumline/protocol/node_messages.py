@@ -229,16 +229,6 @@ class ReadLog(Request[LogChunk], id=514):
     offset: int
 
 
-class PathState(Struct, frozen=True):
-    kind: str  # "file", "folder" or "missing".
-    changed_at: float  # For one that is missing, the latest time at which it can have gone.
-    seen_at: float  # By the same host's clock.
-
-
-class LookAtPaths(Request[list[PathState]], id=547):
-    paths: list[str]
-
-
 class Echo(Request[bytes], id=516):
     """Returns the bytes. With `via`, they first go to the node at that address and back."""
 

@@ -14,7 +14,6 @@ class Environment(Struct, frozen=True):
     script: tuple[str, str] | None  # Path and text, for tracebacks.
     argv: list[bytes] = []  # A module that reads it as it is imported must find the program's.
     variables: dict[str, str] = {}  # From `submit --env`, and the version of datasets if one is named.
-    is_old_job: bool = False  # An earlier release than 0.5.0 began it.
 
 
 class Setup(Request[None], id=701):
@@ -41,4 +40,3 @@ class FindModule(Request[Module | None], id=702):
     name: str
     node: str
     version: str | None  # Of the library of this name that the worker has.
-    build: tuple[str, str] = ("", "")  # Its `library_name`, and the digest of its files.

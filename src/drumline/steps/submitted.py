@@ -12,8 +12,8 @@ from typing import Any, NoReturn
 
 from drumline.errors import ResumeError
 from drumline.protocol.libraries import from_variables
-from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE
-from drumline.runtime.context import is_submitted, job_release, last_end, program
+from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE, RELEASE_VARIABLE
+from drumline.runtime.context import is_submitted, last_end, program
 from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
@@ -47,7 +47,8 @@ class _Process:
         self._log = log = job_log()
         self._progress = Progress(log.entries, log.clean_ends)
         redo = frozenset(os.environ.get(REDO_VARIABLE, "").splitlines())
-        is_old = (job_release() or 0) < FIRST_RELEASE_WITH_STEPS and log.caller.attempt > 0
+        release = int(os.environ.get(RELEASE_VARIABLE, 0))
+        is_old = release < FIRST_RELEASE_WITH_STEPS and log.caller.attempt > 0
         self._try = Try(last_end(), _digests_of_files(script.parent) | _versions_of_libraries(), redo, is_old)
 
     def move(self) -> None:

@@ -284,11 +284,6 @@ def stat_of(pid: int | str) -> ProcessStat:
     return ProcessStat(fields[0].decode(), *(int(fields[number - 3]) for number in (5, 9, 20, 22, 52)))
 
 
-def ticks_since_boot() -> int:
-    """The clock of `started_ticks`."""
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK") // 10**9
-
-
 def times_scheduled(pid: int) -> int | None:
     """It stays the same while the process sleeps. None if that runs, waits for a core, or has gone."""
     try:

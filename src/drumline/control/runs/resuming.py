@@ -36,7 +36,7 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
         later = (g for g in saved if (g.record.parent, g.record.name, g.record.state) == wanted_run)
         return oldest_first([own, *later])[-1]
     named = oldest_first(gang for gang in runs.values() if gang.record.name == request.name)[::-1]
-    named = [gang for gang in named if gang.record.saved and gang.record.id not in request.without]
+    named = [gang for gang in named if gang.record.saved]
     if any(gang.record.state == "finished" for gang in named):
         wanted = {"finished"} if request.prefers_finished else {"finished", "open"}
         # A resumed run has another's checkpoint until it saves its own.

@@ -156,11 +156,6 @@ class FileSource:
     def has_keys(self) -> bool:
         return bool(self.hive or self._folder_keys)
 
-    @property
-    def named_paths(self) -> Sequence[str]:
-        """The paths, folders and globs that the reader was given. Executors lack them."""
-        return self._listing.named
-
     def versions_in(self, pinned: bytes) -> bytes:
         """The inodes or ETags of those files, as this process last listed them."""
         return msgspec.msgpack.encode([file.version for file in self._listing.pinned_files(pinned)])
@@ -303,12 +298,6 @@ class FileSource:
                 self.sampled_files += taken
                 samples |= {file.path: columns for file, columns in found if columns}
         return samples
-
-    def retyped(self, types: Mapping[str, Any]) -> Self:
-        """The same files, read with these types."""
-        other = copy.copy(self)
-        other._stored, other.schema = self._stored | dict(types), pl.Schema({**self.schema, **types})
-        return other
 
     def for_executors(self) -> Self:
         reader = copy.copy(self)

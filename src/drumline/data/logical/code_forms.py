@@ -5,7 +5,6 @@ import linecache
 import sys
 import types
 import warnings
-from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any
 
@@ -13,23 +12,7 @@ from drumline.runtime.code.code_names import nested_code
 
 # What does not change a result. Decorators have been applied, and are described as values.
 _IGNORED_FIELDS = {"annotation", "returns", "type_comment", "type_params", "kind", "ctx", "decorator_list"}
-# An earlier release whose forms are wanted. Those took a function from a cell with imports by its bytecode.
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
-
-
-class Syntax(list[Any]):
-    """The form of some code. It digests as a list does, but few of its strings are the program's texts."""
-
-    def texts(self) -> Iterator[str]:
-        pending: list[Any] = [self]
-        while pending:
-            match pending.pop():
-                case ("Constant", {"value": str(text)}, _):
-                    yield text
-                case dict(fields):
-                    pending += fields.values()
-                case list(items) | tuple(items):
-                    pending += items
 
 
 def code_form(function: types.FunctionType) -> Any:
@@ -39,7 +22,7 @@ def code_form(function: types.FunctionType) -> Any:
     module = sys.modules.get(function.__globals__.get("__name__", ""))
     for path in (code.co_filename, getattr(module, "__file__", None)):
         if path and (node := _definition(code, "".join(linecache.getlines(path, function.__globals__)))):
-            return Syntax([_tree_form(node.args), _tree_form(node.body)])
+            return [_tree_form(node.args), _tree_form(node.body)]
     return _bytecode_form(code)
 
 
@@ -51,7 +34,7 @@ def assignments(namespace: dict[str, Any], name: str) -> tuple[Any, set[str]]:
         for node in parse(source)[0].body
         if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _names_in(node, ast.Store)
     ]
-    return Syntax(_tree_form(statements)), {read for node in statements for read in _names_in(node, ast.Load)}
+    return _tree_form(statements), {read for node in statements for read in _names_in(node, ast.Load)}
 
 
 def _names_in(tree: ast.AST, use: type) -> set[str]:

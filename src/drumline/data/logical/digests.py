@@ -25,7 +25,7 @@ import polars as pl
 import xxhash
 
 from drumline.data.logical import set_variables
-from drumline.data.logical.code_forms import Syntax, assignments, code_form
+from drumline.data.logical.code_forms import assignments, code_form
 from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.held_datasets import as_in_0_7
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
@@ -97,7 +97,7 @@ class Digester:
     def _compound(self, value: Any) -> str:
         value = value.as_before() if type(value) is FillNumbers else value
         kind = type(value)
-        if kind in (list, tuple, Syntax):
+        if kind in (list, tuple):
             return self.combine("sequence", value)
         if kind in (dict, types.MappingProxyType):
             return self.combine("mapping", (part for item in value.items() for part in item))

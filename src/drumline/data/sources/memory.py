@@ -26,10 +26,6 @@ class FrameSource:
         self._frame = frame.clone()
         self._pinned: bytes | None = None
 
-    @property
-    def height(self) -> int:
-        return self._frame.height
-
     def for_executors(self) -> Self:
         reader = copy.copy(self)
         del reader._frame

@@ -1,21 +1,11 @@
 """A job's program and workers must import one version of each library, or its results would mix several."""
 
-import functools
 import os
 import sys
-import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from drumline.protocol.types import MIXED_LIBRARIES_VARIABLE
-from drumline.runtime.code.ownership import installed_build, installed_version
-
-_IN_EVERY_WORKER = "numpy", "polars", "pyarrow"
-
-
-@functools.cache
-def _unreported_builds() -> dict[str, set[str]]:
-    """A worker has these before it knows its job, so the program's stand for them."""
-    return {name: {digest} for name in _IN_EVERY_WORKER if (digest := installed_build(name)[0])}
+from drumline.runtime.code.ownership import installed_version
 
 
 class LibraryVersions:
@@ -23,18 +13,6 @@ class LibraryVersions:
 
     def __init__(self) -> None:
         self._first: dict[str, tuple[str, str]] = {}  # With where that was.
-        self._builds: dict[str, set[str]] = {}
-        self.began_at = time.time()
-        self.on_new_build: Callable[[], None] = lambda: None  # It is called in the session's loop.
-
-    def builds(self) -> dict[str, set[str]]:
-        """By module, the digests of those that any worker has imported."""
-        return _unreported_builds() | self._builds
-
-    def note_build(self, module: str, digest: str) -> None:
-        if digest not in (known := self._builds.get(module, set())):
-            self._builds = self._builds | {module: known | {digest}}  # Other threads read the old one.
-            self.on_new_build()
 
     def objection(self, module: str, version: str, node: str) -> str | None:
         """To a worker's import."""

@@ -25,13 +25,10 @@ from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.code.library_versions import LibraryVersions
 from drumline.runtime.code.ownership import (
     PYTHONS_FOLDERS,
-    extend_path,
-    installed_build,
     installed_version,
     is_installed,
-    library_name,
 )
-from drumline.runtime.context import current_worker, is_old_job
+from drumline.runtime.context import current_worker
 from drumline.runtime.messages import Environment, FindModule, Module
 from drumline.runtime.session.session_calls import call_in_session, call_patiently
 from drumline.runtime.variables.environment import Asking, for_workers, has_fixed_classes, reading
@@ -82,7 +79,6 @@ class ModuleLibrary(MetaPathFinder):
                 ]
                 if name in os.environ
             },
-            is_old_job(),
         )
 
     def find(self, name: str) -> Module | None:
@@ -95,8 +91,6 @@ class ModuleLibrary(MetaPathFinder):
             self.served[name] = digest
         elif request.version and (objection := self.libraries.objection(name, request.version, request.node)):
             return Module(None, b"", None, refusal=objection)
-        elif all(request.build):
-            self.libraries.note_build(*request.build)
         if (module := self.find(name)) is None or name not in sys.modules or name in stored_modules:
             return module
         if imported := record.modules.get(name):
@@ -225,12 +219,12 @@ class _DriverFinder(MetaPathFinder):
         if parent and parent not in self._shipped:
             packages = accumulate(parent.split("."), "{}.{}".format)
             if path and all(getattr(sys.modules.get(each), "__file__", "") is None for each in packages):
-                _compare(fullname, _library(fullname, list(path)))  # It is part of a namespace package.
+                _compare(fullname, installed_version(fullname, list(path)))  # Of a namespace package.
             return None
         if fullname in self._standard:
             return None
         request = FindModule(
-            fullname, current_worker().node.id, *(_NO_LIBRARY if parent else _library(fullname))
+            fullname, current_worker().node.id, None if parent else installed_version(fullname)
         )
         if (module := call_patiently(None, request)) is None:
             return None
@@ -249,38 +243,27 @@ def spec_of(name: str, module: Module) -> ModuleSpec:
     return spec
 
 
-_Library = tuple[str | None, tuple[str, str]]  # A version and a build, as `FindModule` has them.
-_NO_LIBRARY: _Library = None, ("", "")
-
-
-def _library(module: str, folders: Sequence[str] | None = None) -> _Library:
-    if not (version := installed_version(module, folders)):
-        return _NO_LIBRARY
-    name = library_name(module, folders)
-    return version, (name, installed_build(name)[0])
-
-
-def _compare(name: str, library: _Library) -> None:
+def _compare(name: str, version: str | None) -> None:
     """Raises if the job's program or another of its workers has another version."""
-    module = library[0] and call_patiently(None, FindModule(name, current_worker().node.id, *library))
+    module = version and call_patiently(None, FindModule(name, current_worker().node.id, version))
     if module and module.refusal:
         raise Error(module.refusal)
 
 
-_preloaded: dict[str, _Library] = {}  # The libraries that a warm parent has imported.
+_preloaded: dict[str, str | None] = {}  # By each library that a warm parent has imported, its version.
 
 
 def note_preloaded(modules: Iterable[str]) -> None:
     """In a warm parent, so that no worker pays for reading the versions."""
     for name in modules:
         if "." not in name and name not in sys.stdlib_module_names:
-            _preloaded[name] = _library(name)
+            _preloaded[name] = installed_version(name)
 
 
 def compare_preloaded() -> None:
     """The node imported them before it knew the job."""
-    for name, library in _preloaded.items():
-        _compare(name, library)
+    for name, version in _preloaded.items():
+        _compare(name, version)
 
 
 def adopt_environment(environment: Environment) -> None:
@@ -291,5 +274,7 @@ def adopt_environment(environment: Environment) -> None:
         time.tzset()
     if environment.script:
         _remember_lines(*environment.script)
-    extend_path(environment.variables.get("PYTHONPATH", ""), environment.import_path)
+    python_path = environment.variables.get("PYTHONPATH", "").split(os.pathsep)
+    sys.path[:0] = filter(os.path.isabs, python_path)
+    sys.path += [entry for entry in environment.import_path if entry not in sys.path]
     sys.meta_path.insert(0, _DriverFinder(environment))

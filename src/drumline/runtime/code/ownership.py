@@ -4,10 +4,8 @@ A module is a library's if Python or an installed distribution put its file ther
 none of its source anywhere, so it is the user's.
 """
 
-import base64
 import contextlib
 import functools
-import hashlib
 import os
 import re
 import site
@@ -33,10 +31,7 @@ PYTHONS_FOLDERS = tuple(
 # An install has its version in the name. What a build leaves in a source tree has none.
 _METADATA = re.compile(r"([^-]+)-.+\.(?:dist|egg)-info")
 _TOP_LEVEL = re.compile(rb"^\w+(?=[/.\r\n]|$)", re.MULTILINE)
-# In a record. Scripts and metadata are left out, since each install writes its own.
-_HASHED_FILE = re.compile(rb"^\w+[/.].*,sha\w+=[^,]+", re.MULTILINE)
 _adopted: set[str] = set()
-_first_path = set(map(Path, sys.path))  # Before the user's code or a library has added to it.
 
 
 def is_users(module: str | None) -> bool:
@@ -94,63 +89,6 @@ def installed_version(module: str, folders: Sequence[str] | None = None) -> str 
     """
     metadata = _metadata_for(module, folders)
     return re.split(r"[-+]", metadata.stem)[1] if metadata else None
-
-
-def library_name(module: str, folders: Sequence[str] | None) -> str:
-    """By which a new process finds it. One off the usual path, as in setuptools, follows its folder."""
-    metadata = _metadata_for(module, folders)
-    return str(metadata.parent / module) if metadata and metadata.parent not in _first_path else module
-
-
-def installed_build(name: str) -> tuple[str, float]:
-    """A digest of its distribution's version and files, or "" if there is none, and when it was installed."""
-    return _build_of(_metadata_named(name))
-
-
-def edited_build(name: str) -> tuple[str, float]:
-    """Its `installed_build`. If a source file has been edited, that has a star and the time of the edit."""
-    edited_at = 0.0
-    digest, installed_at = _build_of(metadata := _metadata_named(name))
-    with contextlib.suppress(OSError):
-        for line in _HASHED_FILE.findall((metadata / "RECORD").read_bytes()) if metadata else ():
-            file, _, recorded = os.fsdecode(line).rpartition(",")
-            if metadata and file.endswith(".py"):
-                edited_at = max(edited_at, _edited_at(metadata.parent / file, recorded, installed_at))
-    return (f"{digest}*", edited_at) if edited_at else (digest, installed_at)
-
-
-def _edited_at(file: Path, recorded: str, installed_at: float) -> float:
-    method, _, expected = recorded.partition("=")
-    with contextlib.suppress(OSError, ValueError):
-        if (modified_at := file.stat().st_mtime) > installed_at:
-            found = base64.urlsafe_b64encode(hashlib.new(method, file.read_bytes()).digest())
-            return modified_at * (found.decode().rstrip("=") != expected.rstrip("="))
-    return 0
-
-
-def _metadata_named(name: str) -> Path | None:
-    root, module = os.path.split(name)
-    parents = module.split(".")[:-1]
-    folders = [os.path.join(each, *parents) for each in ([root] if root else sys.path)]
-    return _metadata_for(module, folders if root or parents else None)
-
-
-@functools.cache
-def _build_of(metadata: Path | None) -> tuple[str, float]:
-    if not metadata:
-        return "", 0
-    digest, at = hashlib.sha1(os.fsencode(metadata.name.lower())), 0.0
-    with contextlib.suppress(OSError):
-        at = metadata.stat().st_ctime
-        digest.update(b"".join(sorted(_HASHED_FILE.findall((metadata / "RECORD").read_bytes()))))
-    return digest.hexdigest()[:12], at
-
-
-def extend_path(python_path: str, last: Sequence[str]) -> None:
-    """As a worker does, with the program's `$PYTHONPATH` and its other folders."""
-    sys.path[:0] = [entry for entry in python_path.split(os.pathsep) if os.path.isabs(entry)]
-    sys.path += [entry for entry in last if entry not in sys.path]
-    _first_path.update(map(Path, [*python_path.split(os.pathsep), *last]))
 
 
 def _metadata_for(module: str, folders: Sequence[str] | None) -> Path | None:
