@@ -120,6 +120,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The step of `night`, with pieces, replacements and replicas](steps.md)
 - [Questions about the step that only real machines answer](step-on-machines.md)
 - [The step between machines, against its floor](the-steps-floor.md)
+- [A step between machines, hop by hop](hops.md)
 - [What a member's step costs, and what exists once](member-tidying.md)
 - [A step pays only for what it uses](step-listeners.md)
 - [One meaning for "piece", "replica" and "copy"](one-name-each.md)

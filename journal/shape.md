@@ -80,6 +80,7 @@ So a warm standby would gain about 4% more under spells, and we did not build on
 | One wait after each attempt will do | A team that had lost such races could not leave a node that then became five times slower | A grave case does not wait for a mild one |
 | A second of evidence is worth as much at any span | A hiccup of 0.6 s across two spells caused a race | The shortest span needs a quarter of the step |
 | Lessons by the count of machines bound the restarts | When one rank's own code was slow, each new node took the blame, and four restarts failed in five minutes | Layouts rest after each failure, four times as long each time, unless the step grows |
+| A wait for each team bounds the races | That slow rank still raced 27 times in the second half hour, since a restart or a new neighbour began a new wait | After a race for each team and eight more, all races rest ever longer, until the step changes by 15%. It is now within the test's eight, and five uneven hours moved by 0.03 at most |
 
 ## On 48 real machines
 
@@ -115,6 +116,7 @@ The same design took 16.2 and 20.9 ms six minutes apart, so no single pair prove
 
 That is 1.8 times bare sockets, and no gain over 0.7.0. It made 25 moves and one restart, and its steps were no shorter for them. No shape that it tried came under 14.7 ms, where bare sockets were as quick on 16 machines as on 32.
 So the width is not what is in the way here. Two things may be, and neither has been measured apart: a rank shares pieces only with its own helpers, where the probe shares them among all of a machine's cores; and the probe's turns of three seconds, on machines ranked just before, miss most spells.
+[A later trace](hops.md) has each hop.
 
 ## The final design's figures
 
