@@ -148,7 +148,7 @@ class HeldSide:
 class IndexedSide:
     """A held side whose keys are indexed once. Results come in the order of the passing rows.
 
-    It leaves to `HeldSide` the keys that it cannot index, and for an older record, keys that repeat.
+    It leaves to `HeldSide` the keys that it cannot index.
     """
 
     def __init__(self, context: Context, spec: JoinSpec, side: int, frame: pl.DataFrame) -> None:
@@ -204,13 +204,7 @@ class IndexedSide:
         matched = as_mask(passing.height, rows)
         if self._spec.how == "inner":
             return passing.filter(matched), held[pl.Series(firsts)]
-        partners = self._gather(_scattered(passing.height, rows, firsts), matched)
-        # Filtering last gives nested columns the sizes at which older records cut their blocks.
-        return (
-            (passing.filter(matched), partners.filter(matched))
-            if self._spec.how == "inner"
-            else (passing, partners)
-        )
+        return passing, self._gather(_scattered(passing.height, rows, firsts), matched)
 
     def _many_partners(
         self, index: KeyIndex, passing: pl.DataFrame, rows: Rows, firsts: Rows

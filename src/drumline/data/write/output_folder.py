@@ -122,9 +122,6 @@ class Folder:
         here = [each for each in self.receipts if each.folder == self.path]
         return [each.name for each in here[: 1 - KEPT_RECEIPTS]]
 
-    def files(self) -> list[str]:
-        return [entry.path for entry in self.before]
-
     def replaces(self, path: str) -> bool:
         """Whether the write deletes a reader's file, by whichever link that came to the folder."""
         if not path.endswith(".parquet") or path.startswith(SCHEME) != bool(self.destination.s3):

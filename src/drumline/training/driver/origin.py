@@ -29,7 +29,7 @@ async def check_origin(
 ) -> None:
     """Refuse to mix the rows that a run has consumed with those of other code or files."""
     record = read_header(saved, rules)[1]
-    if record is None or not await asyncio.to_thread(resuming.has_other_origin, plan, record, resume):
+    if not await asyncio.to_thread(resuming.has_other_origin, plan, record, resume):
         return
     if cause := await _other_rows(session, plan, name, rules, saved):
         raise ResumeError(

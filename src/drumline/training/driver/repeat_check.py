@@ -18,11 +18,9 @@ from drumline.training.repeats import (
     NotCompared,
     RepeatAgainError,
     Repeats,
-    Same,
     StepRecord,
     StoredSummaries,
     Undecided,
-    Verdict,
     some_of,
 )
 
@@ -38,10 +36,6 @@ class RepeatCheck:
     """
 
     def __init__(self, session: Session, warn: Callable[[str, str], None]) -> None:
-        # If set, it hears once how the stored steps repeated, and a difference is for it to act on. An
-        # `Error` that it raises ends the generation. It is not called if the function returns before them.
-        self.on_verdict: Callable[[Verdict], None] | None = None
-        # If set, it gets each record and the gang's size, and may end the generation in the same way.
         self.after_record: Callable[[], None] = lambda: None  # Once all ranks' record of a step is kept.
         self.last = LastStep()
         self._newest: StepRecord | None = None  # Of this generation.
@@ -55,7 +49,6 @@ class RepeatCheck:
         self._run, self._workers = "", 0
         self._code: str | None = None
         self._saved: Artifact | None = None
-        self._last_stored_step = 0
         self._sent: dict[Artifact, list[StepRecord]] = {}  # What the controller has been sent with it.
         self._timer: asyncio.TimerHandle | None = None
 
@@ -70,7 +63,7 @@ class RepeatCheck:
                 self._inherited = [*stored.steps, stored.last] if stored.run != run.id else []
             else:
                 self._of_other_code = Repeats(stored.steps)
-            self._workers, self._last_stored_step = stored.workers, max(self._repeats.records, default=0)
+            self._workers = stored.workers
 
     def begin_generation(self, saved: Artifact | None, workers: int) -> None:
         if not saved or workers != self._workers:
@@ -79,8 +72,6 @@ class RepeatCheck:
         self._workers, self._arriving, self._newest, self._early = workers, {}, None, []
         if saved and saved != self._saved:
             self.on_saved(saved)
-        if not self._repeats.records:
-            self._tell(repeats.NOT_RECORDED)
 
     def add(self, summary: StepSummary) -> None:
         """Raises an `Error` if the summary's generation must end."""
@@ -148,15 +139,8 @@ class RepeatCheck:
             case Undecided(names):
                 raise RepeatAgainError(f"{some_of(names)} came out differently, as a timing would")
             case Differs(names):
-                if not self._tell(verdict):
-                    raise GangFailedError(_stop_message(self._repeats.records[step], names))
-                self._repeats, self.last = Repeats([record]), LastStep()
-            case Same() if step >= self._last_stored_step:
-                self._tell(verdict)
-            case repeats.OTHER_POSITION:
-                self._tell(Differs(["the batch size or the number of epochs"]))
+                raise GangFailedError(_stop_message(self._repeats.records[step], names))
             case NotCompared(reason) if verdict is repeats.OTHER_ARITHMETIC:
-                self._tell(verdict)
                 self._warn("arithmetic", f"got other bits in step {step - 1}, and goes on, since {reason}")
 
     def _compare_last(self) -> None:
@@ -178,12 +162,6 @@ class RepeatCheck:
                 case Differs(names):
                     raise GangFailedError(_stop_message(record, names))
             self._send_soon(SEND_LAST_AFTER_S)
-
-    def _tell(self, verdict: Verdict) -> bool:
-        listener, self.on_verdict = self.on_verdict, None
-        if listener:
-            listener(verdict)
-        return listener is not None
 
     def _compare_with_other_code(self, record: StepRecord) -> None:
         if isinstance(verdict := self._of_other_code.compare(record), Differs | Undecided):

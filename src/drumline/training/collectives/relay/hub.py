@@ -24,7 +24,6 @@ class _Sum:
     first_team: int
     flags: int = 0
     previous: int = 0
-    last_at: float = 0
     digests: dict[int, int] = field(default_factory=dict)  # By team, of the parts that counted.
     districts: set[int] = field(default_factory=set)  # Whose parts have counted.
     # Subtrees that wait for their siblings: in the sum of this hub's district, and in the whole sum.
@@ -107,7 +106,7 @@ class Hub:
         if self._is_timed(header):
             self._time_arrival(relay, call, now)
         self._turns_s[relay] = header.turn_s
-        if header.kind == Kind.TURN or not (sum := self._sum_for(header, team, now)):
+        if header.kind == Kind.TURN or not (sum := self._sum_for(header, team)):
             return
         if team in sum.digests or not self._agrees(sum, header, team):
             return
@@ -118,24 +117,21 @@ class Hub:
             _add(sum, sum.local, self._local_joins, self._trees.names[team], payload)
             if len(sum.digests) == len(self._teams_in[district := post % self._districts]):
                 self._end_district(sum, district)
-        if self._answer_if_whole(sum, now) and self._is_timed(header):
-            self._arrivals[relay].held_s += now - sum.last_at
-        sum.last_at = now
+        self._answer_if_whole(sum, now)
 
     def on_district_part(self, header: Header, payload: memoryview) -> None:
         district, team, now = header.district, self._teams_in[header.district][0], perf_counter()
-        sum = self._sum_for(header, team, now)
+        sum = self._sum_for(header, team)
         if sum and district not in sum.districts and self._agrees(sum, header, team):
             sum.districts.add(district)
             _add(sum, sum.waiting, self._upper.joins, self._upper.names[district], payload)
             self._answer_if_whole(sum, now)
-            sum.last_at = now
 
-    def _sum_for(self, header: Header, team: int, now: float) -> _Sum | None:
+    def _sum_for(self, header: Header, team: int) -> _Sum | None:
         if header.call <= self._answered.get(header.post, -1):
             return None
         if header.call not in (sums := self._open[header.post]):
-            sums[header.call] = _Sum(header, team, last_at=now)
+            sums[header.call] = _Sum(header, team)
         return sums[header.call]
 
     def _agrees(self, sum: _Sum, header: Header, team: int) -> bool:
@@ -173,9 +169,9 @@ class Hub:
         first, count = post - post % self._districts, self._districts
         return [first + (post + turn) % count for turn in range(1, count)]
 
-    def _answer_if_whole(self, sum: _Sum, now: float) -> bool:
+    def _answer_if_whole(self, sum: _Sum, now: float) -> None:
         if (total := sum.waiting.get(self._trees.root)) is None:
-            return False
+            return
         _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp, _, _ = sum.first
         digest = xxh3_64_intdigest(total, sum.flags) if any(sum.digests.values()) else 0
         common = Kind.SUM, call, sum.flags, op, dtype, post, slices, is_all_to_all, len(total)
@@ -192,7 +188,6 @@ class Hub:
         self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
         if self._is_timed(sum.first):
             self._answered_at.append((call, now))
-        return True
 
     def _is_timed(self, header: Header) -> bool:
         """Not with a long vector, which keeps this relay too busy to read a part when it arrives."""

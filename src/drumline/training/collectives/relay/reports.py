@@ -8,7 +8,6 @@ class Arrivals(Struct, array_like=True):
 
     count: int = 0
     turn_s: float = 0  # Summed: from the hub's last answer to the arrival.
-    held_s: float = 0  # Summed: how long the hub waited for this replica alone.
 
 
 class RelayProgress(Struct, frozen=True, tag=True):

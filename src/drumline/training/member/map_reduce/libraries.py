@@ -5,14 +5,15 @@ import gc
 import os
 import re
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
-from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
+from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.library_settings import NEWEST_LISTED, SETTINGS
 from drumline.training.member.carried.bytecode import global_names, imported_names
@@ -89,7 +90,8 @@ def imports_of(fn: Any) -> list[Any]:
 
 def readers_of_names(reached: list[Any]) -> list[Callable[[], list[Any]]]:
     """A program may assign to a name in a library's module or class, as in `F.gelu = F.relu`."""
-    names = {name for each in reached if type(each) is FunctionType for name in _names_in(each.__code__)}
+    codes = (code for each in reached if type(each) is FunctionType for code in nested_code(each.__code__))
+    names = {name for code in codes for name in code.co_names}
     owners = [each if issubclass(type(each), ModuleType | type) else type(each) for each in reached]
     owners += sys.modules["builtins"], (layers := sys.modules.get("torch.nn.functional"))
     readers: dict[int, Callable[[], list[Any]]] = {}
@@ -116,12 +118,6 @@ def _values_of(namespace: Mapping[str, Any], names: list[str] | None) -> list[An
 
 def _is_caches_index(obj: Any) -> bool:
     return type(obj) is dict and "functools._lru_list_elem" in map(class_of, obj.values())
-
-
-def _names_in(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for each in code.co_consts:
-        yield from _names_in(each) if isinstance(each, CodeType) else ()
 
 
 def settings() -> list[object]:
