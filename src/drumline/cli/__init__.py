@@ -14,6 +14,7 @@ from drumline.cli import (
     drain,
     hosts,
     jobs,
+    kept,
     profile,
     report,
     runs,
@@ -75,6 +76,10 @@ _checkpoints.command()(checkpoints.salvage)
 _checkpoints.command()(checkpoints.restore)
 _checkpoints.command()(checkpoints.delete)
 
+
+_kept = typer.Typer(callback=kept.list_kept, invoke_without_command=True)
+app.add_typer(_kept, name="kept")
+_kept.command()(kept.delete)
 
 _backup = typer.Typer(no_args_is_help=True)
 app.add_typer(_backup, name="backup", help="Begin a backup, bring it up to date, or unlock it.")

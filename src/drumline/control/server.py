@@ -33,6 +33,7 @@ from drumline.protocol import (
     drain_messages,
     health_messages,
     insight_messages,
+    kept_messages,
     move_messages,
     node_messages,
     status_messages,
@@ -62,6 +63,7 @@ _MESSAGE_MODULES = (
     drain_messages,
     health_messages,
     insight_messages,
+    kept_messages,
     move_messages,
     status_messages,
 )

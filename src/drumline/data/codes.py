@@ -11,6 +11,7 @@ import polars as pl
 
 from drumline.data.files.files import FileSource
 from drumline.data.formats.parquet.reader import footer_entries
+from drumline.data.kept.source import KeptSource
 from drumline.data.logical.digests import Digester, set_variables_in
 from drumline.data.logical.fingerprint import calls_function, settings_of
 from drumline.data.logical.lowered import Materialized
@@ -223,6 +224,8 @@ def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]], reads_all: boo
             entries += footer_entries(source.storage, source.other_latest_files(), NOTE)
         for text in dict.fromkeys(text for _, text in entries):
             notes += msgspec.json.decode(text, type=dict[str, _Note]).items()
+    elif isinstance(node, Scan) and isinstance(node.source, KeptSource):
+        notes += msgspec.json.decode(node.source.notes.get(NOTE, "{}"), type=dict[str, _Note]).items()
     found: dict[str, _Note] = {}
     for key, note in notes:
         other = found.get(key, note)

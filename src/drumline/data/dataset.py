@@ -45,6 +45,7 @@ from drumline.data.operators.steps import Constructor
 from drumline.data.planner import key_splits
 from drumline.data.time_groups import TimeGroups
 from drumline.errors import PlanError
+from drumline.protocol.kept_messages import Exists
 from drumline.runtime.arguments import memory_bytes
 
 Expressions = IntoExpr | Iterable[IntoExpr]
@@ -476,6 +477,16 @@ class Dataset:
     def materialize(self) -> "Dataset":
         """Runs the plan now, and keeps its rows in the cluster for the datasets built on the result."""
         return Dataset(engine.materialize(self.plan))
+
+    def keep(self, name: str, *, days: float, exists: Exists = "error") -> "Dataset":
+        """Leaves the rows on two machines' disks for `days`, where any job finds them with `dl.kept(name)`.
+
+        If the name is taken, `exists="reuse"` runs nothing and gives those rows, and "replace" swaps them.
+        """
+        from drumline.data.kept.calls import keep  # It makes datasets.
+
+        rows: Dataset = keep(self.plan, name, days, exists)
+        return rows
 
     def write_parquet(
         self,

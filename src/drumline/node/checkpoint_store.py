@@ -11,6 +11,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import shutil
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
@@ -25,6 +26,7 @@ from drumline.node.disk import CountedWork
 from drumline.node.repair import COPY_SILENCE_S, Repair
 from drumline.protocol.control_messages import HeldCopy
 from drumline.protocol.health_messages import DiskError
+from drumline.protocol.kept_messages import is_kept
 from drumline.protocol.node_messages import (
     ArtifactPart,
     CopyArtifact,
@@ -51,6 +53,7 @@ CHECKED_FIRST_BYTES = 256 * 2**20  # Before the node joins. The rest are checked
 FIRST_RECHECK_S, LONGEST_RECHECK_S = 0.5, 10.0
 READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
+SPARED_SHARE, MOST_SPARED_BYTES = 0.05, 8 * 2**30  # Of the disk, which even a few kept rows leave free.
 
 off_loop = CountedWork()
 
@@ -83,7 +86,9 @@ class CheckpointStore:
         self._unknown: dict[Path, int | None] = {}  # As `files.Scan` has them.
         self._identified: dict[Artifact, Path] = {}  # Those of them whose labels say what they are.
         self._unchecked: set[Artifact] = set()  # Held, and not read since the node began.
-        self._first_checks = asyncio.Lock()  # The leader asks for all at once.
+        # The leader asks for all at once. Checkpoints must not wait for kept rows, which may take hours.
+        self._first_checks = {False: asyncio.Lock(), True: asyncio.Lock()}
+        self._arriving_bytes = 0  # Of kept rows.
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -116,7 +121,7 @@ class CheckpointStore:
 
         def passes(layout: ArtifactLayout) -> bool:
             nonlocal left
-            if layout.size > left:
+            if layout.size > left or is_kept(layout.artifact):
                 self._unchecked.add(layout.artifact)
                 return files.is_complete(layout)
             left -= layout.size
@@ -222,10 +227,16 @@ class CheckpointStore:
 
     async def scrub_forever(self) -> None:
         """Find damage while other copies can still replace this one."""
-        for held in sorted(self._held.values(), key=lambda each: each.revision or 0, reverse=True):
+        await asyncio.gather(self._scrub(kept_rows=False), self._scrub(kept_rows=True))
+
+    def _of_kind(self, kept_rows: bool) -> list[_HeldArtifact]:
+        return [held for artifact, held in self._held.items() if is_kept(artifact) == kept_rows]
+
+    async def _scrub(self, kept_rows: bool) -> None:
+        for held in sorted(self._of_kind(kept_rows), key=lambda each: each.revision or 0, reverse=True):
             await self._check_once(held)
         async for _ in every(SCRUB_INTERVAL_S):
-            for held in list(self._held.values()):
+            for held in self._of_kind(kept_rows):
                 await asyncio.sleep(held.layout.size / SCRUB_BYTES_PER_S)
                 await self._verify(held)
 
@@ -267,7 +278,7 @@ class CheckpointStore:
         return self._held.get(held.layout.artifact) is held
 
     async def _check_once(self, held: _HeldArtifact) -> None:
-        async with self._first_checks:
+        async with self._first_checks[is_kept(held.layout.artifact)]:
             if held.layout.artifact in self._unchecked:
                 await self._verify(held)
 
@@ -329,8 +340,9 @@ class CheckpointStore:
         is_published = False
         try:
             with self._disk_errors():
-                await self._write_drafts(layout, sources, drafts)
-                await off_loop(files.sync_all, drafts.values())
+                async with self._room_for(layout):
+                    await self._write_drafts(layout, sources, drafts)
+                    await off_loop(files.sync_all, drafts.values())
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
                         await off_loop(files.publish, layout, drafts)
@@ -344,6 +356,25 @@ class CheckpointStore:
             if not is_published:
                 async with self._naming:
                     await self._release(list(layout.files), also_remove=list(drafts.values()))
+
+    @contextlib.asynccontextmanager
+    async def _room_for(self, layout: ArtifactLayout) -> AsyncIterator[None]:
+        """Kept rows leave as much of the disk free as they take, for checkpoints and for jobs that spill."""
+        size = layout.size if is_kept(layout.artifact) else 0
+        self._arriving_bytes += size
+        try:
+            if size:
+                disk = await off_loop(shutil.disk_usage, self._folder)
+                taken = self._arriving_bytes + sum(each.layout.size for each in self._of_kind(kept_rows=True))
+                spared = max(taken, min(int(disk.total * SPARED_SHARE), MOST_SPARED_BYTES))
+                if disk.free - self._arriving_bytes < spared:
+                    raise OutOfSpaceError(
+                        f"{self._folder} has {disk.free:,} bytes free, and must leave {spared:,} for "
+                        "checkpoints and running jobs. `drumline kept delete` makes room"
+                    )
+            yield
+        finally:
+            self._arriving_bytes -= size
 
     async def _write_drafts(
         self, layout: ArtifactLayout, sources: Mapping[str, Iterable[Source]], drafts: dict[Path, Path]

@@ -101,6 +101,10 @@ def _saved_step(deed: Deed) -> int | None:
 
 
 def _is_written(deed: Deed) -> bool | None:
+    if deed.fields.get("is_keep") and not deed.ending:
+        from drumline.data.kept.calls import is_made
+
+        return is_made(deed)
     if deed.ending or not deed.find("committing"):
         return bool(deed.ending)
     from drumline.data.lake import delta_writes  # Other jobs are spared the engine's imports.

@@ -63,7 +63,7 @@ def has_calls() -> bool:
 def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     """For a step to return, alone or in a dict: a call that is stored, and then made exactly once.
 
-    `call` is `dl.train`, or a dataset's `write_parquet`, `write_delta` or `materialize`.
+    `call` is `dl.train`, or a dataset's `write_parquet`, `write_delta`, `keep` or `materialize`.
     Its result is the step's.
     """
     from drumline.data.api import Dataset
@@ -72,10 +72,11 @@ def later(call: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
     from drumline.training.api import train
 
     method, calls = getattr(call, "__func__", None), list[Call]()
-    if call is not train and method not in (Dataset.write_parquet, Dataset.write_delta, Dataset.materialize):
+    methods = Dataset.write_parquet, Dataset.write_delta, Dataset.keep, Dataset.materialize
+    if call is not train and method not in methods:
         raise TypeError(
-            "dl.later takes dl.train, or a dataset's write_parquet, write_delta or materialize, and then "
-            "that call's arguments, as in dl.later(rows.write_parquet, folder)"
+            "dl.later takes dl.train, or a dataset's write_parquet, write_delta, keep or materialize, and "
+            "then that call's arguments, as in dl.later(rows.write_parquet, folder)"
         )
     if _unreturned is None:
         raise Error("only a step's own function can call dl.later, and it must return what that gives")
@@ -148,9 +149,10 @@ def _clash_among(calls: list[Call]) -> str | None:
         return None
     from drumline.data.write.writes import overlap_among
 
-    names = Counter(fields["name"] for each in calls if (fields := each.fields()).get("is_run"))
-    if twice := [name for name, count in names.items() if name and count > 1]:
-        return f"two runs have the name {twice[0]!r}. Give each its own"
+    for kind, what in ("is_run", "runs"), ("is_keep", "calls of keep"):
+        names = Counter(fields["name"] for each in calls if (fields := each.fields()).get(kind))
+        if twice := [name for name, count in names.items() if name and count > 1]:
+            return f"two {what} have the name {twice[0]!r}. Give each its own"
     return overlap_among(calls)
 
 

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 
 class Call(Protocol):
-    """A run, a write, or rows to materialize."""
+    """A run, a write, or rows to keep or to materialize."""
 
     inputs: "dict[str, StoredPlan]"
 

@@ -28,6 +28,7 @@ from drumline.protocol.build import BUILD
 from drumline.protocol.control_messages import Leader, NotLeaderError, Register
 from drumline.protocol.drain_messages import Drain, Vacating
 from drumline.protocol.health_messages import NoteHealth, StillAlive
+from drumline.protocol.kept_messages import BY_NAME
 from drumline.protocol.leader_link import PING_TIMEOUT_S
 from drumline.protocol.node_messages import Assign, CopyArtifact, NoteCommit
 from drumline.protocol.status_messages import GetStatus
@@ -156,6 +157,7 @@ class Controller:
                 self._watches.posted(event)
             case effects.ClockSet(forward_s):
                 self._state.jobs.shift_deadlines(forward_s)
+                self._state.kept.shift_expiries(forward_s)
             case effects.Disconnected(peer, may_run):
                 self._disconnect(peer, may_run)
             case effects.TimePassed(elapsed_s):
@@ -240,7 +242,8 @@ class Controller:
         if self._is_current or not isinstance(request, NEEDS_CURRENT_RECORDS) or self._may_answer(request):
             return
         waited_s = self._outbox.now - self._rebuilt_at
-        if isinstance(request, _NEWCOMERS) and (self._cluster.doubt or waited_s > NEWCOMERS_WAIT_S):
+        is_overdue = self._cluster.doubt or waited_s > NEWCOMERS_WAIT_S
+        if is_overdue and isinstance(request, (*_NEWCOMERS, *BY_NAME)):
             raise ClusterUnavailableError(
                 f"the controller has restarted, and is waiting for {self._awaited()}"
             )
@@ -331,6 +334,8 @@ class Controller:
         self._moves.give_way()
         self._draining.review()
         self._state.jobs.place_drivers()
+        if self._is_current:
+            self._state.kept.review()
         self._state.copies.repair()
         self._state.generations.start_ready(self._state.runs.all)
         pools.grant()

@@ -10,6 +10,7 @@ from drumline.control.records.interface import RecordsError
 from drumline.protocol.backup_messages import RunVersion
 from drumline.protocol.call_messages import ExitMeaning
 from drumline.protocol.drain_messages import DrainMode
+from drumline.protocol.kept_messages import KeepOrder
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.needs import Need
 from drumline.protocol.notices import Notice, NoticeKind
@@ -250,6 +251,20 @@ class CallRecord(Record):
     job: str
     index: int
     note: bytes
+
+
+class KeptRecord(Record):
+    """One version of kept rows. Its id is its artifact's owner."""
+
+    folder = "kept"
+    order: KeepOrder
+    artifact: Artifact
+    rows: int
+    size: int
+    job: str
+    kept_at: float
+    expires_at: float | None  # None once it has lost its name.
+    readers: list[str]  # Jobs.
 
 
 class EventRecord(Record):

@@ -13,6 +13,7 @@ from drumline.control.runs.generations import GangRun
 from drumline.control.runs.moves import Moves
 from drumline.errors import Error
 from drumline.protocol import control_messages as messages
+from drumline.protocol import kept_messages as kept
 from drumline.protocol import status_messages as status
 from drumline.protocol.backup_messages import AwaitBackup, NextBackupOrder, RestoreRun
 from drumline.protocol.call_messages import GetCleanEnds, ListCalls, NoteCall
@@ -46,6 +47,7 @@ NEEDS_CURRENT_RECORDS = (
     NextBackupOrder,
     AwaitBackup,
     RestoreRun,
+    *kept.BY_NAME,
 )
 MAX_RECORDED_BYTES = 256 * 1024
 MAX_NOTE_BYTES = 896 * 1024  # It fits in one write to the records.
@@ -104,6 +106,12 @@ class ProgramService:
             NoteMove: answering(moves.note),
             GetCleanEnds: answering(lambda request: jobs.current(request.caller).record.clean_ends),
             messages.DeleteCheckpoint: answering(lambda request: runs.delete_checkpoint(request.run)),
+            kept.OpenKept: answering(state.kept.open),
+            kept.KeepRows: state.kept.keep,
+            kept.AbandonKept: answering(state.kept.abandon),
+            kept.LocateKept: answering(state.kept.locate),
+            kept.ListKept: answering(state.kept.listed),
+            kept.DeleteKept: answering(state.kept.delete),
             messages.NextRank: answering(lambda request: runs.next_rank(request.above)),
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(self._list_nodes),

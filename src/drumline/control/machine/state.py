@@ -16,6 +16,7 @@ from drumline.control.runs.archive import Archive
 from drumline.control.runs.confirming import Confirming
 from drumline.control.runs.copies import Copies
 from drumline.control.runs.generations import Generations
+from drumline.control.runs.kept_rows import KeptRows
 from drumline.control.runs.runs import Runs
 from drumline.control.scheduling.allocator import Allocator
 
@@ -59,6 +60,7 @@ class ClusterState:
         self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
         copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
+        self.kept = KeptRows(outbox, events, nodes, copies, jobs, schema.load(stored, schema.KeptRecord))
         self.calls.on_note = nodes.note_deed
         self.calls.on_step = self.timelines.note_step
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job

@@ -11,6 +11,7 @@ from drumline.control.runs.generations import GangRun
 from drumline.protocol import control_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, RestoreRun
 from drumline.protocol.call_messages import GetCleanEnds, ListCalls, NoteCall
+from drumline.protocol.kept_messages import BY_NAME
 from drumline.protocol.types import Caller
 
 _OF_OWN_JOB = messages.Commit, messages.FinishUnchanged, ListCalls, NoteCall, GetCleanEnds
@@ -48,6 +49,8 @@ class Vouching:
 
     def can_answer(self, request: object) -> bool:
         """Whether newer records would give the same answer, apart from the numbers of new jobs and runs."""
+        if isinstance(request, BY_NAME):
+            return False
         match request:
             case messages.Submit(key=str(key)):
                 job = self._jobs.with_key(key)

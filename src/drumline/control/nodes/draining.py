@@ -11,6 +11,7 @@ from drumline.control.scheduling.slots import Machine
 from drumline.errors import Error
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 from drumline.protocol.drain_messages import Drain, EndProgram, Remainder, Vacate, Vacating
+from drumline.protocol.kept_messages import is_kept
 from drumline.protocol.types import Artifact
 
 STOPPING_PATIENCE_S = 10.0  # For rows to move and members to be replaced. Then a checkpoint matters more.
@@ -111,8 +112,9 @@ class Draining:
                 yield self._move_program(job, node, saved_before)
             else:
                 yield from (each for each in held if not each.is_stuck)
-        if owners := self._copies.depending_on(node):
-            names = [f"run {id}" if id in self._runs.all else "a submitted program" for id in owners]
+        if artifacts := self._copies.depending_on(node):
+            others = {each.run: "kept rows" if is_kept(each) else "a submitted program" for each in artifacts}
+            names = [f"run {id}" if id in self._runs.all else what for id, what in others.items()]
             text = f"checkpoint copies of {', '.join(list(dict.fromkeys(names))[:3])}"
             obstacle = self._obstacle_to_copies(node)
             yield Remainder(node, text + obstacle, bool(obstacle))

@@ -16,6 +16,7 @@ from drumline.protocol import control_messages as messages
 from drumline.protocol.control_messages import HeldCopy, NodesChanged, NotLeaderError, Register
 from drumline.protocol.health_messages import NodesQuiet
 from drumline.protocol.insight_messages import NoteOutput, NoteStacks
+from drumline.protocol.kept_messages import is_kept
 from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
@@ -154,6 +155,8 @@ class NodeService:
                 is_over = gang.record.state != "open" and not gang.owns_checkpoint
             elif is_run_id(owner):
                 is_over = self._runs.is_deleted(owner)
+            elif is_kept(copy.artifact):
+                is_over = self._state.kept.is_abandoned(copy.artifact)
             else:
                 is_over = self._jobs.is_abandoned(owner, noted=copy.revision is not None)
             if is_over:

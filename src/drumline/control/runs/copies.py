@@ -14,6 +14,7 @@ from drumline.control.nodes.membership import MemberNode, Membership
 from drumline.control.scheduling.slots import SlotTable
 from drumline.errors import DataLostError
 from drumline.protocol.control_messages import HeldCopy, SavedCheckpoint
+from drumline.protocol.kept_messages import is_kept
 from drumline.protocol.node_messages import CopyArtifact, DropCopies, NoteCommit, PruneArtifacts
 from drumline.protocol.separation import separation
 from drumline.protocol.types import Artifact, NodeInfo
@@ -48,6 +49,7 @@ class CopySet:
     earlier_holders: dict[str, None] = field(default_factory=dict)  # Of the last confirmed one before it.
     is_new: bool = False  # This leader has recorded it, so no lost history has one that supersedes it.
     volumes: list["CopySet"] = field(default_factory=list)
+    unnoted: int = 0  # A position in `volumes`.
 
 
 @dataclass(slots=True)
@@ -56,6 +58,10 @@ class _Copying:
     order: CopyArtifact
     moved_at: float
     copied_bytes: int = 0
+
+
+def _is_program(artifact: Artifact) -> bool:
+    return not (is_run_id(artifact.run) or is_kept(artifact))
 
 
 class Copies:
@@ -109,6 +115,9 @@ class Copies:
             else []
         )
 
+    def fewest(self, artifact: Artifact) -> int:
+        return min(len(self._own_holders(each)) for each in artifact.with_volumes())
+
     def is_saved(self, artifact: Artifact) -> bool:
         return bool(self.holders(artifact)) and self._copy_sets[artifact.owner].acknowledged
 
@@ -138,28 +147,28 @@ class Copies:
         for copy_set in self._copy_sets.values():
             kept = {id: member.info for id, member in copy_set.holders.items() if id in nodes}
             for id in sorted(copy_set.holders.keys() - nodes, key=lambda id: order.get(id, 0)):
-                if not self._will_do(kept, not is_run_id(copy_set.artifact.run)):
+                if not self._will_do(kept, _is_program(copy_set.artifact)):
                     kept[id] = copy_set.holders[id].info
                     nodes.add(id)
 
-    def depending_on(self, node: str) -> list[str]:
-        """The owners whose artifacts would lack a copy without this draining node. Has those copied."""
-        owners = []
+    def depending_on(self, node: str) -> list[Artifact]:
+        """The artifacts that would lack a copy without this draining node. Has those copied."""
+        lacking = []
         for owner in self._owners_on.get(node, ()):
             copy_set = self._copy_sets[owner]
             staying = self._staying(copy_set)
             noted = {id: info for id, info in copy_set.noted.items() if id in staying}
             # A running gang's third copy may never catch up with its commits.
-            if not (is_safe := self._will_do(noted, not is_run_id(copy_set.artifact.run))):
-                owners.append(copy_set.artifact.run)
+            if not (is_safe := self._will_do(noted, _is_program(copy_set.artifact))):
+                lacking.append(copy_set.artifact)
             if len(staying) < COPIES_WANTED or not is_safe:
                 self._unfinished[owner] = None
-        return owners
+        return lacking
 
     def could_leave(self, node: str, takers: set[str]) -> bool:
         """Whether copies on these nodes could still free some artifact from its need of that one."""
         for copy_set in map(self._copy_sets.__getitem__, self._owners_on.get(node, ())):
-            staying, for_program = self._staying(copy_set), not is_run_id(copy_set.artifact.run)
+            staying, for_program = self._staying(copy_set), _is_program(copy_set.artifact)
             is_safe = self.are_enough(staying & copy_set.noted.keys(), for_program)
             if not is_safe and self.are_enough(staying | takers, for_program):
                 return True
@@ -365,7 +374,9 @@ class Copies:
             while copy_set.waiters and copy_set.waiters[0][1] < now:
                 error = DataLostError("it could not be saved on two machines: too few of them are alive")
                 self._outbox.at_once(Refuse(copy_set.waiters.pop(0)[0].call, error))
-            if owner in self._copying or now < copy_set.retry_at or len(self._copying) >= MAX_REPAIRS_AT_ONCE:
+            # Kept rows have many volumes, which must leave turns for checkpoints.
+            most = MAX_REPAIRS_AT_ONCE // 2 if is_kept(copy_set.artifact) else MAX_REPAIRS_AT_ONCE
+            if owner in self._copying or now < copy_set.retry_at or len(self._copying) >= most:
                 continue
             if target := self._target(copy_set):
                 sources = sorted(copy_set.holders.values(), key=lambda each: not each.health.can_be_read)
@@ -476,8 +487,11 @@ class Copies:
                 self._outbox.when_durable(lambda: self._answer_waiters(copy_set))
 
     def _is_noted(self, whole: CopySet) -> bool:
-        for_program = not is_run_id(whole.artifact.owner)
-        return all(self._will_do(each.noted, for_program) for each in (whole, *whole.volumes))
+        for _ in range(len(whole.volumes)):  # From the last that lacked a note, since each note asks anew.
+            if not self._will_do(whole.volumes[whole.unnoted].noted, for_program=False):
+                return False
+            whole.unnoted = (whole.unnoted + 1) % len(whole.volumes)
+        return self._will_do(whole.noted, _is_program(whole.artifact))
 
     def _answer_waiters(self, copy_set: CopySet) -> None:
         owner = copy_set.artifact.owner

@@ -6,6 +6,7 @@ from math import isclose
 
 from drumline.data.files.files import FileSource
 from drumline.data.formats.parquet.reader import footer_entries
+from drumline.data.kept.source import KeptSource
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.columns import name_before
 from drumline.data.logical.lowered import Materialized
@@ -74,21 +75,30 @@ def refuse_if_read_back(split: KeySplit) -> None:
     for node in _upstream(split.inputs[0], split.by):
         if node.inputs or isinstance(node, Materialized):
             continue
-        source = node.source if isinstance(node, nodes.Scan) else None
-        if not (isinstance(source, FileSource) and source.is_columnar):
+        if (notes := _notes_read_by(node)) is None:
             return
-        notes = dict(footer_entries(source.storage, source.sampled_files, NOTE))
-        for file in source.sampled_files:
-            noted = json.loads(notes.get(file.path, b"[]"))
+        for path, note in notes.items():
+            noted = json.loads(note)
             if not (bounds := [each for *key, each in noted if key == [split.seed, list(split.by)]]):
                 return
-            paths.append(file.path)
+            paths.append(path)
             sides.add(str(bounds))
     if len(sides) == 1:
         raise PlanError(
             f"random_split: the keys of {paths[0]} are one side of an earlier split with the same seed, so "
             "the parts would not have the fractions that were asked for. Pass another seed=."
         )
+
+
+def _notes_read_by(node: Plan) -> dict[str, str | bytes] | None:
+    """By sampled file or kept name. None for other rows."""
+    source = node.source if isinstance(node, nodes.Scan) else None
+    if isinstance(source, KeptSource):
+        return {source.label: source.notes.get(NOTE, "[]")}
+    if not (isinstance(source, FileSource) and source.is_columnar):
+        return None
+    notes = dict(footer_entries(source.storage, source.sampled_files, NOTE))
+    return {file.path: notes.get(file.path, b"[]") for file in source.sampled_files}
 
 
 def _upstream(plan: Plan, by: tuple[str, ...] | None) -> list[Plan]:

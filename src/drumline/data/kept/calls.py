@@ -1,0 +1,127 @@
+"""`Dataset.keep` and `dl.kept`. A call that may come twice has its tag beforehand, and that tag decides."""
+
+import secrets
+from dataclasses import dataclass
+from functools import partial
+from numbers import Real
+from typing import Any, get_args
+
+from drumline.data.dataset import Dataset
+from drumline.data.kept.source import KeptSource
+from drumline.data.kept.writing import write
+from drumline.data.logical.lowered import Materialized
+from drumline.data.logical.pinning import pin
+from drumline.data.logical.plan import Plan, Scan, sources_of, walk
+from drumline.data.logical.regrouping import pending_groupings
+from drumline.data.materializing import new_prefix
+from drumline.data.planner.query import run_query
+from drumline.data.stored_plans import StoredPlan, versions_of
+from drumline.errors import InputError, PlanError
+from drumline.protocol.kept_messages import Exists, KeepOrder, KeepRows, ListKept, OpenKept, refusal
+from drumline.protocol.types import Artifact
+from drumline.rpc.frames import R, Request
+from drumline.runtime.code import stored
+from drumline.runtime.replay import effects
+from drumline.runtime.replay.deeds import Deed, Siblings, put_off
+from drumline.runtime.replay.job_log import job_log
+from drumline.runtime.session.connecting import current_session
+from drumline.runtime.variables.api import refuse_in_a_workers_import
+
+MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
+
+
+def kept(name: str) -> Dataset:
+    """The rows that have this name now, from `Dataset.keep`. Raises `InputError` if there are none."""
+    _check_name("kept", name)
+    return _rows(str(name), _ask(OpenKept(current_session().caller, str(name))))
+
+
+def keep(plan: Plan, name: str, days: object, exists: Exists) -> Any:
+    _check_name("keep", name)
+    if isinstance(days, bool) or not isinstance(days, Real) or not 0 < float(days) <= MAX_DAYS:
+        raise PlanError(f"keep: days must be a number above 0 and at most {MAX_DAYS:,}, not {days!r}.")
+    if exists not in get_args(Exists):
+        raise PlanError(f'keep: exists must be "error", "reuse" or "replace", not {exists!r}.')
+    if pending_groupings(plan):
+        raise PlanError("keep: kept rows are cut anew, so put repartition(by=) after keep or dl.kept.")
+    refuse_in_a_workers_import("keep")
+    order = _order(plan, str(name), float(days), exists)
+    if (calls := put_off.get()) is not None:
+        return calls.append(KeepCall({"data": StoredPlan(plan)}, order, new_prefix(current_session())))
+    effects.begin("keep")
+    deed = Deed.begin(**_fields(order))
+    artifact = _ask(KeepRows(current_session().caller, order)) or _make(order, plan)
+    deed.add("written")
+    return _rows(order.name, artifact)
+
+
+@dataclass
+class KeepCall:
+    """A `keep` that is stored, to be made exactly once."""
+
+    inputs: dict[str, StoredPlan]
+    order: KeepOrder
+    prefix: str
+
+    def fields(self) -> dict[str, Any]:
+        return _fields(self.order) | {"kept": [self.prefix]}
+
+    def make(self, deed: Deed, siblings: Siblings) -> Any:
+        if deed.ending:
+            return stored.load_value(job_log().body(deed.ending))
+        if not (artifact := _ask(KeepRows(current_session().caller, self.order))):
+            plan = self.inputs["data"].revived()
+            artifact = _make(self.order, plan, f"{self.prefix}{versions_of(plan)}-")
+        rows = _rows(self.order.name, artifact)
+        deed.add("written", stored.store_value(rows, "the kept rows' plan") if deed.entry else b"")
+        return rows
+
+
+def is_made(deed: Deed) -> bool:
+    """For a call that was cut off. What it has kept stays for as long as its job can go on."""
+    return any(each.tag == deed.fields["tag"] for each in _ask(ListKept(deed.fields["name"])))
+
+
+def _order(plan: Plan, name: str, days: float, exists: Exists) -> KeepOrder:
+    """Refuses what it can before any work."""
+    order = partial(KeepOrder, name, days, exists, secrets.token_hex(8))
+    named = [each for each in _ask(ListKept(name)) if each.expires_at is not None]
+    if not named or exists == "reuse":
+        return order()
+    read = {each.artifact.owner for each in _kept_sources(plan) if each.name == name}
+    if exists == "error" or (read and named[0].version not in read):
+        raise InputError(refusal(order(), named[0].job))
+    return order(named[0].version)
+
+
+def _kept_sources(plan: Plan) -> list[KeptSource]:
+    """With those that materialized rows were made from."""
+    plans = [plan]
+    for each in plans:
+        inputs = {node.result.query.pinned.plan for node in walk(each) if isinstance(node, Materialized)}
+        plans += inputs.difference(plans)
+    return [source for each in plans for source in sources_of(each) if isinstance(source, KeptSource)]
+
+
+def _make(order: KeepOrder, plan: Plan, prefix: str = "") -> Artifact:
+    return run_query(current_session(), pin(plan), partial(write, order), prefix)
+
+
+def _fields(order: KeepOrder) -> dict[str, Any]:
+    return {"what": f"the keeping of {order.name!r}", "name": order.name, "tag": order.tag, "is_keep": True}
+
+
+def _rows(name: str, artifact: Artifact) -> Dataset:
+    return Dataset(Scan((), KeptSource(name, artifact)))
+
+
+def _ask(request: Request[R]) -> R:
+    session = current_session()
+    return session.run(session.leader.call(request))
+
+
+def _check_name(operator: str, name: object) -> None:
+    if not (isinstance(name, str) and name.isprintable() and 0 < len(name) <= MAX_NAME_LENGTH):
+        raise PlanError(
+            f"{operator}: a name is text of 1 to {MAX_NAME_LENGTH} printable characters, not {name!r:.250}."
+        )
