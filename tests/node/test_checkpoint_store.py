@@ -4,6 +4,7 @@ import random
 import resource
 import signal
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -421,3 +422,15 @@ def test_copies_beyond_the_first_bytes_are_offered_at_once_and_checked_after(tmp
 
     monkeypatch.setenv("DRUMLINE_TOKEN", KEY.decode())
     asyncio.run(scenario())
+
+
+@with_rig
+async def test_kept_rows_leave_as_much_room_as_they_take(rig, monkeypatch):
+    disk = SimpleNamespace(total=10 * len(LARGE), free=2.5 * len(LARGE))
+    monkeypatch.setattr(vault.shutil, "disk_usage", lambda _: disk)
+    store = open_vault(rig, [])
+    await store.hold(*artifact_of(LARGE, owner="kept-j1-0-a"))
+    with pytest.raises(OutOfSpaceError, match="for checkpoints and running jobs"):
+        await store.hold(*artifact_of(LARGE[::-1], owner="kept-j1-0-b"))
+    await store.hold(*artifact_of(LARGE[::-1]))
+    assert [each.artifact.owner for each in store.copies] == ["kept-j1-0-a", "r1"]
