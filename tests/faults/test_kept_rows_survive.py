@@ -42,7 +42,7 @@ READS_LATER = """
     assert dl.kept("rows").map_batches(pause).collect()["id"].to_list() == list(range(500_000))
 """
 NIGHT = """
-    import os, sys
+    import os
     import numpy as np
     import drumline as dl
 
@@ -66,7 +66,7 @@ NIGHT = """
     def trained(days):
         calls = {"run": dl.later(dl.train, fit, dl.concat([days[100], dl.kept("day/200")]), workers=2)}
         rows = dl.range(7).map_batches(checked)
-        return calls | {"late": dl.later(rows.keep, sys.argv[1], days=1, exists="replace")}
+        return calls | {"late": dl.later(rows.keep, "late", days=1, exists="replace")}
 
     @dl.step
     def told(trained):
@@ -169,7 +169,8 @@ def test_a_stored_keep_whose_program_dies_after_the_commit_is_made_once(shared_c
 def test_a_retry_trains_on_its_own_versions_and_undoes_no_later_replace(shared_cluster):
     cluster = shared_cluster
     replace = "import drumline as dl\ndl.range(3).keep({!r}, days=1, exists='replace')"
-    submit = "submit", "--key", "night", cluster.write(NIGHT), "late"
+    (cluster.work / "night").mkdir()  # The files beside a script count as its own.
+    submit = "submit", "--key", "night", cluster.write(NIGHT, "night/night.py")
     assert cluster.cli(*submit, check=False).returncode == 1
     cluster.run("\n".join(map(replace.format, ["day/100", "day/200", "late"])))
     (cluster.work / "mended").touch()
