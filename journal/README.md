@@ -30,6 +30,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [Steps, in place of replaying programs](program-steps.md)
 - [Series: nights in order](series.md)
+- [Rows that outlive their job](kept-rows.md)
 - [Which old runs resume](old-runs.md)
 
 ## Reading files

@@ -8,7 +8,7 @@ from drumline.errors import ClusterUnavailableError, DataLostError, InputError
 from drumline.protocol import control_messages as messages
 from drumline.protocol import kept_messages as kept
 from drumline.protocol.drain_messages import Drain
-from drumline.protocol.node_messages import CopyArtifact
+from drumline.protocol.node_messages import CopyArtifact, UnnotedCopies
 from drumline.protocol.types import Artifact
 from tests.control.harness import Bench
 
@@ -174,3 +174,13 @@ def test_repairs_of_kept_rows_leave_turns_for_checkpoints():
     keep_and_end(bench, volumes=100)
     bench.wait(1)
     assert 0 < sum(isinstance(each, CopyArtifact) for each in bench.nodes["n2"].orders) < MAX_REPAIRS_AT_ONCE
+
+
+def test_unrecorded_copies_stay_while_their_writer_runs():
+    artifact = stored(program := (bench := Bench()).program()).stored.artifact
+    report = UnnotedCopies(artifact.with_volumes()), bench.nodes["n0"].peer
+    bench.send(*report)
+    assert "n0" in holders(bench, artifact)
+    end(program)
+    bench.send(*report)
+    assert "n0" not in holders(bench, artifact)

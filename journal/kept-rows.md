@@ -1,0 +1,46 @@
+# Kept rows
+
+A study of a nightly pipeline found that one night worked and the second did not. Rows ended with their job, so a window of 28 days made 27 of them again, or went through the staging copy that Drumline exists to avoid.
+
+A first version is at 51cde156. It was never merged. This entry has the design that it and the present one share, and what changed.
+
+## Copies, not lineage
+
+One design leaves the blocks in the object stores, with a stored plan that makes lost ones again. It needs one copy. But the stores belong to jobs and do not outlast a node, a stored plan holds pickled functions that must load weeks later, and the next night overwrites its input. It was not built.
+
+So a version is an artifact, like a checkpoint. Syncing, sealing, checking, repair, zones and drains are the code that checkpoints use. It costs three compressed copies, and reads pass through a holder's event loop. A block is compressed whole, so a reader of one column fetches all.
+
+A checkpoint puts a part in a volume by its digest. Kept rows put runs of blocks there, so that a task mostly reads one volume. A volume's identity includes the root's digest, so storing begins only once every block is made, and the stores hold a fourth copy until then. That is what stands in the way of keeping rows as fast as they are made.
+
+## What changed from the first version
+
+| First version | Now | Why |
+|---|---|---|
+| A taken name returned its rows | An error, unless `exists=` says otherwise | That rule served replayed programs. It silently gave old rows after an edit |
+| No replace | A replace names the one version that it may replace | A stored call that is retried after the next night must not undo that night. Nor may two jobs that each add to one name lose the other's rows |
+| A name meant the same version for a whole job | A dataset has its version, and `dl.kept` asks anew | Steps store their datasets, so nothing is looked up again after a loss. A notebook would never have seen a replace |
+| A reader was a running job | Also a job that can be retried | Its stored run must go on to the same bits |
+| A call was known by its artifact | By a tag that is drawn when it is stored | A process that dies after the commit must find that commit, even if the name has moved on |
+| Names were answered from any records | Only from current ones, and each commit counts as a deed | Old records would silently give a version that had been replaced |
+| A record of each dropped version, for ever | None | A noted copy that the records lack puts them in doubt. So current records that lack one are evidence enough |
+| It counted as a program, which may lie on one host | Two hosts, as a checkpoint | A program can be submitted again |
+| The loser of a race had its copies dropped at the commit | Its writer abandons them afterwards | A repeat of that commit could have found the name free, and given it to dropped copies |
+| 5% of a disk stayed free | Also as much as kept rows take | Kept rows cannot be evicted, and a job that spills needs far more than a checkpoint |
+| A block's bytes were the frame's | They pass through Arrow's `take` | What lies under nulls may differ when a lost block is made again, and its digest must not |
+| A run's identity had the root's digest | That of the blocks | The root also says which volume has each, which depends on the number of nodes |
+| A source had its list of blocks | It fetches the root | A stored call may take 64 MB, and one day's source now pickles to under 1 KB |
+
+A replace is two writes, and a crash may keep only the first. The new record names the old, so the next leader finishes it.
+
+Each note of a volume asked whether all volumes were noted, which is quadratic. That was harmless for a checkpoint's few, so the search now goes on from the last volume that lacked one. This was found by reading, and not measured.
+
+Rows with a `repartition(by=)` that no function has used are refused. A function after `keep` would silently have seen parts of keys. Storing the grouping in the root would only have repeated the shuffle.
+
+## Measured
+
+[The manual](../docs/keeping.md#speed) has the figures. The aim was a second job's first step within 1.5 s. At a load of 40 on 32 cores it took 2.6, 2.1, 1.6, 2.1, 1.9, 1.4 and 1.7 s.
+A run on 20,000 generated rows, in turn with the last four, took 1.2, 1.1, 0.8 and 1.3 s. So starting a gang and executors is most of it, and kept rows add 0.4 to 0.9 s at that load.
+
+Of that, opening the name took 13 ms and cutting the splits 2 ms. One process read 80 blocks, 5.1 million rows, in 1.8 s: half in zstd and fresh pages, and a third in waiting for the holder. The rest is encoding the loader's blocks, which any source pays for.
+
+Opening 28 names took 0.18 s, and counting their 2.8 million rows 0.13 s. Nothing over 713 MB, or on more than one host, has been measured.
