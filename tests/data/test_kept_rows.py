@@ -112,6 +112,17 @@ def test_a_run_resumes_on_its_version_and_on_no_other(connected):
         train(3)
 
 
+def test_a_gang_reads_the_programs_version_and_cannot_look_a_name_up(connected):
+    rows = dl.range(5).keep("small", days=1)
+
+    def fit(gang):
+        with pytest.raises(dl.PlanError, match="runs again after a loss"):
+            dl.kept("small")
+        return rows.count()
+
+    assert dl.train(fit, workers=1).values == [5]
+
+
 def test_a_kept_side_is_not_split_again_by_the_same_seed(connected):
     side, _ = dl.range(1000).random_split([0.5, 0.5], seed=1, by="id")
     with pytest.raises(dl.PlanError, match="one side of an earlier split"):

@@ -1,5 +1,10 @@
 """Kept rows outlast nodes, programs and restarts, or their reader fails."""
 
+import contextlib
+import os
+import shutil
+
+from tests.support.disks import Disks
 from tests.support.waiting import wait_for
 
 KEEPS = """
@@ -130,6 +135,22 @@ def test_keeping_outlasts_a_holder_and_the_controller(cluster):
     (cluster.work / "go").touch()
     writer.wait(180, True)
     cluster.run(READS)
+
+
+def test_rows_that_do_not_fit_are_refused_and_leave_nothing(make_cluster):
+    cluster = make_cluster(nodes=1)
+    cluster.down()
+    (vault := cluster.dir / "nodes" / "n0" / "vault").rmdir()
+    with contextlib.closing(Disks(vault.parent, [vault.name])):
+        (vault / "lost+found").rmdir()
+        cluster.up()
+        disk = shutil.disk_usage(vault)
+        with open(vault / "filler", "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, disk.free - disk.total // 20 - 2**20)
+        assert "the disks have no room to keep 'rows'" in cluster.run(KEEPS, check=False).stderr
+        assert cluster.json("kept") == []
+        wait_for(lambda: os.listdir(vault) == ["filler"], "the copies to go")
+        cluster.down()
 
 
 def test_a_stored_keep_whose_program_dies_after_the_commit_is_made_once(shared_cluster):

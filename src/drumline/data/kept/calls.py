@@ -33,6 +33,11 @@ MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
 def kept(name: str) -> Dataset:
     """The rows that have this name now, from `Dataset.keep`. Raises `InputError` if there are none."""
     _check_name("kept", name)
+    if effects.is_executor or effects.gangs_place():
+        raise PlanError(
+            "kept: a gang's or a dataset's function runs again after a loss, when the name may have other "
+            "rows. Call dl.kept in the program, and let the function refer to that dataset."
+        )
     return _rows(str(name), _ask(OpenKept(current_session().caller, str(name))))
 
 
