@@ -32,7 +32,7 @@ A checkpoint puts a part in a volume by its digest. Kept rows put runs of blocks
 
 A replace is two writes, and a crash may keep only the first. The new record names the old, so the next leader finishes it.
 
-Each note of a volume asked whether all volumes were noted, which is quadratic. That was harmless for a checkpoint's few, so the search now goes on from the last volume that lacked one. This was found by reading, and not measured.
+Each note of a volume asked whether all volumes were noted, which is quadratic. That was harmless for a checkpoint's few, so the search now goes on from the last volume that lacked one. The old search was not timed. With the new one and 300 made-up nodes, committing and noting 1,000 volumes took the controller and its test bench 0.4 s of CPU, and 6,000 took 2.2 s.
 
 Rows with a `repartition(by=)` that no function has used are refused. A function after `keep` would silently have seen parts of keys. Storing the grouping in the root would only have repeated the shuffle.
 
@@ -42,5 +42,7 @@ Rows with a `repartition(by=)` that no function has used are refused. A function
 A run on 20,000 generated rows, in turn with the last four, took 1.2, 1.1, 0.8 and 1.3 s. So starting a gang and executors is most of it, and kept rows add 0.4 to 0.9 s at that load.
 
 Of that, opening the name took 13 ms and cutting the splits 2 ms. One process read 80 blocks, 5.1 million rows, in 1.8 s: half in zstd and fresh pages, and a third in waiting for the holder. The rest is encoding the loader's blocks, which any source pays for.
+
+A job of ten stored replaces, each adding rows to one name, had every row once after 15 kills of nodes and leaders. Six million sorted rows with nulls and lists had the same digest whether a node was wiped, paused or drained as they were stored.
 
 Opening 28 names took 0.18 s, and counting their 2.8 million rows 0.13 s. Nothing over 713 MB, or on more than one host, has been measured.
