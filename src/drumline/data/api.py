@@ -3,9 +3,8 @@
 from drumline.data import readers
 from drumline.data.dataset import Dataset, GroupBy, concat
 from drumline.data.encoders import Scaler, Vocabulary
-from drumline.data.kept.calls import kept
 from drumline.data.lake.readers import read_delta, read_iceberg
-from drumline.data.readers import from_arrow, from_pandas, from_polars, range
+from drumline.data.readers import from_arrow, from_pandas, from_polars, kept, range
 from drumline.data.stated_options import keeps_options
 from drumline.data.write.drops import drop_partitions
 

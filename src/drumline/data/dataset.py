@@ -25,6 +25,7 @@ from polars._typing import (
 from drumline.data import actions as engine
 from drumline.data import advice, summary, time_groups
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
+from drumline.data.kept import calls as kept_calls
 from drumline.data.logical import nested_splits, regrouping, subsets, unseeded, windows
 from drumline.data.logical import plan as nodes
 from drumline.data.logical.expressions import parse_expressions, plan_errors
@@ -483,9 +484,7 @@ class Dataset:
 
         If the name is taken, `exists="reuse"` runs nothing and gives those rows, and "replace" swaps them.
         """
-        from drumline.data.kept.calls import keep  # It makes datasets.
-
-        rows: Dataset = keep(self.plan, name, days, exists)
+        rows: Dataset = kept_calls.keep(self.plan, name, days, exists, Dataset)
         return rows
 
     def write_parquet(

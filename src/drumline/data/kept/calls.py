@@ -1,12 +1,12 @@
 """`Dataset.keep` and `dl.kept`. A call that may come twice has its tag beforehand, and that tag decides."""
 
 import secrets
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from numbers import Real
 from typing import Any, get_args
 
-from drumline.data.dataset import Dataset
 from drumline.data.kept.source import KeptSource
 from drumline.data.kept.writing import write
 from drumline.data.logical.lowered import Materialized
@@ -30,8 +30,7 @@ from drumline.runtime.variables.api import refuse_in_a_workers_import
 MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
 
 
-def kept(name: str) -> Dataset:
-    """The rows that have this name now, from `Dataset.keep`. Raises `InputError` if there are none."""
+def kept(name: str) -> Plan:
     _check_name("kept", name)
     if effects.is_executor or effects.gangs_place():
         raise PlanError(
@@ -41,7 +40,7 @@ def kept(name: str) -> Dataset:
     return _rows(str(name), _ask(OpenKept(current_session().caller, str(name))))
 
 
-def keep(plan: Plan, name: str, days: object, exists: Exists) -> Any:
+def keep(plan: Plan, name: str, days: object, exists: Exists, dataset: Callable[[Plan], object]) -> Any:
     _check_name("keep", name)
     if isinstance(days, bool) or not isinstance(days, Real) or not 0 < float(days) <= MAX_DAYS:
         raise PlanError(f"keep: days must be a number above 0 and at most {MAX_DAYS:,}, not {days!r}.")
@@ -52,12 +51,13 @@ def keep(plan: Plan, name: str, days: object, exists: Exists) -> Any:
     refuse_in_a_workers_import("keep")
     order = _order(plan, str(name), float(days), exists)
     if (calls := put_off.get()) is not None:
-        return calls.append(KeepCall({"data": StoredPlan(plan)}, order, new_prefix(current_session())))
+        prefix = new_prefix(current_session())
+        return calls.append(KeepCall({"data": StoredPlan(plan)}, order, prefix, dataset))
     effects.begin("keep")
     deed = Deed.begin(**_fields(order))
     artifact = _ask(KeepRows(current_session().caller, order)) or _make(order, plan)
     deed.add("written")
-    return _rows(order.name, artifact)
+    return dataset(_rows(order.name, artifact))
 
 
 @dataclass
@@ -67,6 +67,7 @@ class KeepCall:
     inputs: dict[str, StoredPlan]
     order: KeepOrder
     prefix: str
+    dataset: Callable[[Plan], object]  # Makes its result.
 
     def fields(self) -> dict[str, Any]:
         return _fields(self.order) | {"kept": [self.prefix]}
@@ -77,7 +78,7 @@ class KeepCall:
         if not (artifact := _ask(KeepRows(current_session().caller, self.order))):
             plan = self.inputs["data"].revived()
             artifact = _make(self.order, plan, f"{self.prefix}{versions_of(plan)}-")
-        rows = _rows(self.order.name, artifact)
+        rows = self.dataset(_rows(self.order.name, artifact))
         deed.add("written", stored.store_value(rows, "the kept rows' plan") if deed.entry else b"")
         return rows
 
@@ -116,8 +117,8 @@ def _fields(order: KeepOrder) -> dict[str, Any]:
     return {"what": f"the keeping of {order.name!r}", "name": order.name, "tag": order.tag, "is_keep": True}
 
 
-def _rows(name: str, artifact: Artifact) -> Dataset:
-    return Dataset(Scan((), KeptSource(name, artifact)))
+def _rows(name: str, artifact: Artifact) -> Plan:
+    return Scan((), KeptSource(name, artifact))
 
 
 def _ask(request: Request[R]) -> R:
