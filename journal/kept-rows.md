@@ -22,7 +22,7 @@ A checkpoint puts a part in a volume by its digest. Kept rows put runs of blocks
 | A reader was a running job | Also a job that can be retried | Its stored run must go on to the same bits |
 | A call was known by its artifact | By a tag that is drawn when it is stored | A process that dies after the commit must find that commit, even if the name has moved on |
 | Names were answered from any records | Only from current ones, and each commit counts as a deed | Old records would silently give a version that had been replaced |
-| A record of each dropped version, for ever | None | A noted copy that the records lack puts them in doubt. So current records that lack one are evidence enough |
+| A record of each dropped version, for ever | None | A copy that was noted at a time of which the records know nothing condemns them. So records that lack an earlier one have dropped it |
 | It counted as a program, which may lie on one host | Two hosts, as a checkpoint | A program can be submitted again |
 | The loser of a race had its copies dropped at the commit | Its writer abandons them afterwards | A repeat of that commit could have found the name free, and given it to dropped copies |
 | 5% of a disk stayed free | Also as much as kept rows take | Kept rows cannot be evicted, and a job that spills needs far more than a checkpoint |
@@ -46,3 +46,10 @@ Of that, opening the name took 13 ms and cutting the splits 2 ms. One process re
 A job of ten stored replaces, each adding rows to one name, had every row once after 15 kills of nodes and leaders. Six million sorted rows with nulls and lists had the same digest whether a node was wiped, paused or drained as they were stored.
 
 Opening 28 names took 0.18 s, and counting their 2.8 million rows 0.13 s. Nothing over 713 MB, or on more than one host, has been measured.
+
+## An independent check
+
+A model lost and doubled no row through a power cut, a new token, a wipe of each node in turn, blocks of strings, lists and categories that were made again as they were stored, `--redo`, a cluster rebuilt from its backup, or three programs that each added to one name six times while leaders and nodes were killed.
+It found four holes, all in which version a name means: [old records](bugs/old-records-deleted-kept-rows.md), [a replace after `collect`](bugs/a-replace-undid-rows-that-no-plan-showed.md), [tasks](bugs/a-task-looked-a-kept-name-up-again.md) and [private clusters](bugs/private-clusters-had-a-version-each.md).
+
+Kept rows are never evicted, since they were confirmed and cannot be made again. They are kept from crowding out other work by being refused.

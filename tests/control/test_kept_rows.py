@@ -4,7 +4,7 @@ import pytest
 
 from drumline.control.machine.effects import ClockSet
 from drumline.control.runs.copies import MAX_REPAIRS_AT_ONCE
-from drumline.errors import ClusterUnavailableError, DataLostError, InputError
+from drumline.errors import ClusterUnavailableError, DataLostError, Error, InputError
 from drumline.protocol import control_messages as messages
 from drumline.protocol import kept_messages as kept
 from drumline.protocol.drain_messages import Drain
@@ -155,10 +155,30 @@ def test_old_records_give_no_old_version_and_delete_no_new_one():
     for id, node in bench.nodes.items():
         node.witness = messages.Witness(id, 0)
     bench.restart_controller(old[0])
-    with pytest.raises(ClusterUnavailableError, match="confirm-records"):
-        opened(program)
+    for request in kept.OpenKept(program.caller, "rows"), messages.ConfirmRecords():
+        with pytest.raises(Error, match="holds the kept rows"):
+            bench.send(request).result()
     bench.wait(30)
     assert sum(later in node.copies for node in bench.nodes.values()) >= 2
+
+
+def test_a_node_that_was_away_when_old_records_were_confirmed_keeps_its_rows():
+    program = (bench := Bench(nodes=6)).program()
+    old = dict(bench.records), bench.revision
+    artifact = keep(program)
+    bench.wait(2)
+    for id in (away := [id for id, node in bench.nodes.items() if node.copies]):
+        bench.kill(id)
+    bench.revision = old[1]
+    for id, node in bench.nodes.items():
+        node.witness = messages.Witness(id, 0, deeds=99)
+    bench.restart_controller(old[0], [id for id in bench.nodes if id not in away])
+    bench.wait(30)
+    assert bench.send(messages.ConfirmRecords()).result()
+    with pytest.raises(ClusterUnavailableError, match="kept out, as it holds the kept rows"):
+        bench.register("n0").result()
+    bench.wait(2)
+    assert artifact in bench.nodes["n0"].copies
 
 
 def test_a_clock_that_is_set_forward_ends_no_days():

@@ -1,5 +1,6 @@
 """Rows that outlive their job."""
 
+import contextlib
 import datetime
 import decimal
 from concurrent.futures import ThreadPoolExecutor
@@ -52,7 +53,7 @@ def test_rows_keep_their_order_and_can_be_filtered(connected):
     assert_frame_equal(kept.collect(), expected)
     few = pl.col("id") < 9
     assert_frame_equal(kept.filter(few).select("x").collect(), expected.filter(few).select("x"))
-    assert dl.get(dl.remote(lambda rows: rows.count() + dl.kept("sorted").count()).remote(kept)) == 1_200_000
+    assert dl.get(dl.remote(lambda rows: rows.count()).remote(kept)) == 600_000
 
 
 def test_a_block_of_nulls_gets_the_type_of_the_others(connected):
@@ -94,6 +95,21 @@ def test_a_reader_keeps_its_version_and_cannot_undo_a_later_one(connected):
     assert "its readers end" in connected.cli("kept").stdout
 
 
+@pytest.mark.parametrize("name", ["was-free", "was-taken"])
+def test_a_replace_cannot_undo_what_its_program_has_not_seen(connected, name):
+    add = f"import drumline as dl; dl.range(7).keep({name!r}, days=1, exists='replace')"
+    if name == "was-taken":
+        connected.run(add)
+    with contextlib.suppress(dl.InputError):
+        dl.kept(name).collect()
+    connected.run(add)
+    with pytest.raises(dl.InputError, match="would undo that"):
+        dl.range(3).keep(name, days=1, exists="replace")
+    assert dl.kept(name).count() == 7
+    for count in 3, 4:
+        assert dl.range(count).keep(name, days=1, exists="replace").count() == count
+
+
 def test_a_run_resumes_on_its_version_and_on_no_other(connected):
     def train(epochs):
         def fit(gang):
@@ -112,15 +128,15 @@ def test_a_run_resumes_on_its_version_and_on_no_other(connected):
         train(3)
 
 
-def test_a_gang_reads_the_programs_version_and_cannot_look_a_name_up(connected):
+def test_a_worker_reads_the_programs_version_and_cannot_look_a_name_up(connected):
     rows = dl.range(5).keep("small", days=1)
 
-    def fit(gang):
+    def fit(gang=None):
         with pytest.raises(dl.PlanError, match="runs again after a loss"):
             dl.kept("small")
         return rows.count()
 
-    assert dl.train(fit, workers=1).values == [5]
+    assert dl.train(fit, workers=1).values == [dl.get(dl.remote(fit).remote())] == [5]
 
 
 def test_a_kept_side_is_not_split_again_by_the_same_seed(connected):

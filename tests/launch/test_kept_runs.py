@@ -1,5 +1,6 @@
 """With no cluster started, named runs outlast their programs."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -7,6 +8,7 @@ import signal
 
 import pytest
 
+from drumline.launch.kept import Claim
 from tests.support.waiting import wait_for
 
 PROGRAM = """
@@ -164,3 +166,17 @@ def test_a_name_means_its_newest_run_though_the_clock_has_gone_back(home):
     home.outside.env["PYTHONPATH"] = str(home.outside.write(earlier, "clock/sitecustomize.py").parent)
     home.run("train", "model", 2, nodes=1, slots=2)
     assert home.run("load", "model", nodes=1, slots=2) == "loaded 40.0"
+
+
+@pytest.mark.parametrize("keeper", ["keep()", "dl.get(dl.remote(keep).remote())"], ids=["program", "task"])
+def test_kept_rows_outlast_their_program_and_a_second_folder_has_no_version_of_its_own(home, keeper):
+    start = "import drumline as dl\ndl.connect(nodes=1, slots=2)\n"
+    keeps = f"{start}keep = lambda: dl.range(5).keep('rows', days=1, exists='replace').count()\n{keeper}"
+    reads = f"{start}print(dl.kept('rows').count())"
+    home.outside.run(keeps)
+    assert home.outside.run(reads).stdout == "5\n"
+    (folder,) = home.folders()
+    with contextlib.closing(Claim(folder)):  # As another program would.
+        for program in keeps, reads:
+            assert f"'rows' are kept in {folder}" in home.outside.run(program, check=False).stderr
+    assert home.folders() == [folder]

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from drumline.control.machine.schema import Doubt, is_run_id, number_of
 from drumline.control.machine.state import ClusterState
 from drumline.protocol.control_messages import Register
+from drumline.protocol.kept_messages import is_kept
 
 _VERDICT_WITHOUT_COMMIT = re.compile(r"node \S+ knows more, as it (has reached|runs|has seen term) [^.]+")
 _HEARSAY = "it has heard of a saved checkpoint that the records lack"
@@ -17,8 +18,11 @@ _VERDICT_ON_HEARSAY = re.compile(rf"node (.+) knows more, as {_HEARSAY}\.")  # A
 
 
 def newer_copy(report: Register, state: ClusterState) -> str | None:
-    """A saved checkpoint on the node that the records lack."""
-    for artifact in (copy.artifact for copy in report.copies if copy.revision is not None):
+    """A saved checkpoint or kept rows on the node that the records lack."""
+    for artifact, revision in ((c.artifact, c.revision) for c in report.copies if c.revision is not None):
+        # Those that the records have dropped were noted at a time that the records know of.
+        if is_kept(artifact) and revision > _latest_known(report, state) and artifact not in state.kept:
+            return f"it holds the kept rows {artifact.run}"
         gang = state.runs.all.get(artifact.run)
         if gang and artifact.generation in gang.record.withdrawn:
             continue

@@ -41,6 +41,9 @@ class KeptRows:
             elif record.expires_at is not None:
                 self._named[record.order.name] = record
 
+    def __contains__(self, artifact: Artifact) -> bool:
+        return artifact.run in self._records
+
     def open(self, request: messages.OpenKept) -> Artifact:
         self._jobs.confirm(request.caller)
         if not (record := self._named.get(request.name)):
@@ -64,7 +67,7 @@ class KeptRows:
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(artifact.owner, call, artifact))
 
     def abandon(self, request: messages.AbandonKept) -> None:
-        if request.artifact.owner not in self._records:
+        if request.artifact not in self:
             self._drop(request.artifact.owner)
 
     def locate(self, request: messages.LocateKept) -> SavedCheckpoint:
@@ -116,8 +119,8 @@ class KeptRows:
                 self._drop(record.id)
 
     def is_abandoned(self, artifact: Artifact) -> bool:
-        """Ask only while the records are current. A noted copy that old ones lack puts them in doubt."""
-        return artifact.run not in self._records and not self._jobs.is_current(messages.writer_of(artifact))
+        """Ask only while the records are current. `staleness` refuses a node whose copy old ones lack."""
+        return artifact not in self and not self._jobs.is_current(messages.writer_of(artifact))
 
     def _may_read(self, job: str) -> bool:
         return job in self._jobs.running or (job in self._jobs.all and self._jobs.all[job].record.may_go_on)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 from numbers import Real
 from typing import Any, get_args
+from weakref import WeakKeyDictionary
 
 from drumline.data.kept.source import KeptSource
 from drumline.data.kept.writing import write
@@ -21,23 +22,32 @@ from drumline.protocol.kept_messages import Exists, KeepOrder, KeepRows, ListKep
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import R, Request
 from drumline.runtime.code import stored
+from drumline.runtime.context import in_worker, is_workers_child
 from drumline.runtime.replay import effects
 from drumline.runtime.replay.deeds import Deed, Siblings, put_off
 from drumline.runtime.replay.job_log import job_log
 from drumline.runtime.session.connecting import current_session
+from drumline.runtime.session.session import Session
+from drumline.runtime.session.session_calls import answering_session, call_in_session
 from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
 
+_seen = WeakKeyDictionary[Session, dict[str, str]]()  # By name, the version that `dl.kept` last gave.
+
 
 def kept(name: str) -> Plan:
     _check_name("kept", name)
-    if effects.is_executor or effects.gangs_place():
+    if in_worker() or is_workers_child():
         raise PlanError(
-            "kept: a gang's or a dataset's function runs again after a loss, when the name may have other "
-            "rows. Call dl.kept in the program, and let the function refer to that dataset."
+            "kept: a worker's code runs again after a loss, when the name may have other rows. Call dl.kept "
+            "in the program, and give that dataset to the task, actor, gang or function."
         )
-    return _rows(str(name), _ask(OpenKept(current_session().caller, str(name))))
+    _check_folder(name := str(name), will_keep=False, session=(session := current_session()))
+    seen = _seen.setdefault(session, {})
+    seen.setdefault(name, "")  # That there are none is also something to build on.
+    seen[name] = (artifact := _ask(OpenKept(session.caller, name))).owner
+    return _rows(name, artifact)
 
 
 def keep(plan: Plan, name: str, days: object, exists: Exists, dataset: Callable[[Plan], object]) -> Any:
@@ -49,6 +59,10 @@ def keep(plan: Plan, name: str, days: object, exists: Exists, dataset: Callable[
     if pending_groupings(plan):
         raise PlanError("keep: kept rows are cut anew, so put repartition(by=) after keep or dl.kept.")
     refuse_in_a_workers_import("keep")
+    if in_worker():
+        call_in_session(None, _check_folder, str(name), True)
+    else:
+        _check_folder(str(name), will_keep=True, session=current_session())
     order = _order(plan, str(name), float(days), exists)
     if (calls := put_off.get()) is not None:
         prefix = new_prefix(current_session())
@@ -95,9 +109,19 @@ def _order(plan: Plan, name: str, days: float, exists: Exists) -> KeepOrder:
     if not named or exists == "reuse":
         return order()
     read = {each.artifact.owner for each in _kept_sources(plan) if each.name == name}
-    if exists == "error" or (read and named[0].version not in read):
-        raise InputError(refusal(order(), named[0].job))
-    return order(named[0].version)
+    # No plan shows what went through `collect` or another name, so what the program has seen counts too.
+    now, session = named[0], current_session()
+    is_unseen = now.job != session.caller.job and _seen.get(session, {}).get(name, now.version) != now.version
+    if exists == "error" or is_unseen or (read and now.version not in read):
+        raise InputError(refusal(order(), now.job))
+    return order(now.version)
+
+
+def _check_folder(name: str, will_keep: bool, session: Session | None = None) -> None:
+    if (session := session or answering_session.get()).keeps_runs:
+        from drumline.runtime.session import private_sessions  # A program that joins a cluster is spared it.
+
+        private_sessions.hold_kept_name(session, name, will_keep)
 
 
 def _kept_sources(plan: Plan) -> list[KeptSource]:

@@ -114,4 +114,6 @@ def _locate(name: str, artifact: Artifact) -> SavedCheckpoint:
 
 
 def _lost(name: str, why: object) -> DataLostError:
-    return DataLostError(f'the kept rows {name!r} are lost: {why}. Keep them again, with exists="replace"')
+    return DataLostError(
+        f'the kept rows {name!r} are lost: {why}. Keep them again, with exists="replace" or by --redo'
+    )

@@ -56,6 +56,20 @@ def prepare_for_worker(session: Session, name: str, resume: bool) -> None:
     _note_name(session, name)
 
 
+def hold_kept_name(session: Session, name: str, will_keep: bool) -> None:
+    """No cluster reads another's rows, so a name of kept rows belongs to one folder, which then stays."""
+    assert session.dir
+    mark = f"\0{name}"  # Apart from the names of runs.
+    if will_keep and not kept.folders_of(mark):
+        with _names_lock:
+            kept.note_name(session.dir, mark, 0)
+    if others := kept.folders_of(mark).keys() - {session.dir}:
+        raise ClusterUnavailableError(
+            f"the rows {name!r} are kept in {min(others)}, and this program has another private cluster. "
+            "Share that one: set DRUMLINE_DIR to its folder, and run `drumline up`"
+        )
+
+
 def find_run(session: Session, question: FindCheckpoint) -> tuple[Path | None, str | None]:
     """The folder that has the run, and for an id with a folder, the id there. That is "" if it is gone."""
     if (found := RUN_ID.fullmatch(question.name)) and found["folder"]:
