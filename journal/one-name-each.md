@@ -2,7 +2,7 @@
 
 **Problem.** A review (by a model) found "piece" used for parts of batches, shuffles and checkpoints, and a search added files, the loader's buffers and large values. The source called a member's twin a copy, and used "replica" for an artifact's duplicates and a store's kept ranges. The manual did the opposite.
 
-**Choice.** The source follows the manual, and [the architecture](../docs/architecture.md#words) lists the words. "Blob", "parcel" and "portion" were taken because at most two files had each. "Chunk" and "slice" were already in about sixty.
+**Choice.** The source follows the manual, and [the architecture](../docs/internals/architecture.md#words) lists the words. "Blob", "parcel" and "portion" were taken because at most two files had each. "Chunk" and "slice" were already in about sixty.
 
 | Keeps its old name | Why |
 |---|---|

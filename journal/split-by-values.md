@@ -26,7 +26,7 @@ in a file that Drumline never sees. So an existing call can only keep its sides 
 - **The order of the key's columns counts.** A sum of the columns' hashes would not need that, but would give all rows of flags with as many ones a single draw.
 - **A whole number is one key in every type,** since one missing value makes pandas turn ids into floats.
 
-The hash is SplitMix64 over XXH3, [specified](../docs/formats-splits.md) and tested against a plain Python reading of that page. XXH3 is called for each text from Python.
+The hash is SplitMix64 over XXH3, [specified](../docs/internals/formats-splits.md) and tested against a plain Python reading of that page. XXH3 is called for each text from Python.
 A C loop would be faster, but no job has shown the need. On one thread, for 200,000 keys and the best of seven, a draw takes 30 ns for an integer (21 before), 70 for a float (70) and 178 for a text of 20 bytes (28).
 
 ## The old call

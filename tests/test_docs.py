@@ -21,7 +21,7 @@ from drumline.protocol.status_messages import Status
 from tests.support.processes import Program
 
 ROOT = Path(__file__).parents[1]
-PAGES = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted(ROOT.glob("docs/**/*.md"))]
 FENCED = re.compile(r"^```(.*?)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
@@ -96,7 +96,7 @@ def test_the_api_index_has_every_public_name():
 
 def test_the_architecture_matches_the_folders():
     source = ROOT / "src/drumline"
-    named = set(re.findall(r"`([\w/]+(?:\.py)?)`", (ROOT / "docs/architecture.md").read_text()))
+    named = set(re.findall(r"`([\w/]+(?:\.py)?)`", (ROOT / "docs/internals/architecture.md").read_text()))
     assert {str(path.parent.relative_to(source)) for path in source.glob("*/**/__init__.py")} <= named
     assert not [name for name in named if name.endswith(".py") and not (source / name).exists()]
 

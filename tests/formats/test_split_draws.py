@@ -1,4 +1,4 @@
-"""The draws of `split` are those of docs/formats-splits.md, and stay those of `split-draws-1.json`.
+"""The draws of `split` are those of docs/internals/formats-splits.md, and stay those of `split-draws-1.json`.
 
 `expected` follows that page, and uses nothing of Drumline or Polars.
 """

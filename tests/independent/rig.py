@@ -74,7 +74,7 @@ class Machine:
                 shutil.copytree(self.backup, self.disk)
 
     def artifacts(self):
-        """The run and step of each whole checkpoint on this disk, read as docs/formats-node.md says."""
+        """The run and step of each whole checkpoint on this disk, by docs/internals/formats-node.md."""
         for path in self.disk.glob("node/vault/*.bundle"):
             with path.open("rb") as file:
                 manifest = sealed.read_manifest(file, token := os.environb[b"DRUMLINE_TOKEN"])

@@ -1,4 +1,4 @@
-"""Opens a node's checkpoint files as docs/formats-node.md gives them, without any of Drumline's code."""
+"""Opens a node's checkpoint files by docs/internals/formats-node.md, without any of Drumline's code."""
 
 import hmac
 import json

@@ -1,4 +1,4 @@
-"""Wrong results and failures of the training loop that the README lists as known issues."""
+"""Wrong results and failures of the training loop that docs/known-issues.md lists."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""The logs of keyed jobs, as docs/formats-backup.md gives them. Every method blocks."""
+"""The logs of keyed jobs, as docs/internals/formats-backup.md gives them. Every method blocks."""
 
 import contextlib
 from collections.abc import Iterable

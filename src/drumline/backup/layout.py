@@ -1,4 +1,4 @@
-"""The backup's files, as docs/formats-backup.md gives them. Every method blocks."""
+"""The backup's files, as docs/internals/formats-backup.md gives them. Every method blocks."""
 
 import contextlib
 import re

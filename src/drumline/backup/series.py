@@ -1,4 +1,4 @@
-"""The order of each series' keys, as docs/formats-backup.md gives it. Every method blocks."""
+"""The order of each series' keys, as docs/internals/formats-backup.md gives it. Every method blocks."""
 
 import re
 

@@ -1,6 +1,6 @@
 """What a submitted job's next process does, given the job's log. Pure.
 
-docs/formats-backup.md says what each entry means.
+docs/internals/formats-backup.md says what each entry means.
 """
 
 import shlex

@@ -1,4 +1,4 @@
-"""The checkpoint store's format on disk, as docs/formats-node.md gives it. Every function here blocks."""
+"""The checkpoint store's format on disk (docs/internals/formats-node.md). Every function here blocks."""
 
 import contextlib
 import errno

@@ -1,4 +1,4 @@
-"""Encrypts what Drumline keeps on disk, with AES-256-GCM. docs/formats-node.md gives the formats."""
+"""Encrypts what Drumline keeps on disk, with AES-256-GCM. See docs/internals/formats-node.md."""
 
 import contextlib
 import errno

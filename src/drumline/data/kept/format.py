@@ -1,4 +1,4 @@
-"""The root and the blocks of kept rows, as docs/formats-node.md gives them."""
+"""The root and the blocks of kept rows, as docs/internals/formats-node.md gives them."""
 
 import msgspec
 import numpy as np

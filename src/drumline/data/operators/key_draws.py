@@ -1,4 +1,4 @@
-"""The number by which `split` puts a key in a part. docs/formats-splits.md specifies it.
+"""The number by which `split` puts a key in a part. docs/internals/formats-splits.md specifies it.
 
 Stored models were trained on these parts, so no value's draw may ever change.
 """

@@ -1,4 +1,4 @@
-"""One file of a program's log, as docs/formats-node.md gives it. All of this blocks.
+"""One file of a program's log, as docs/internals/formats-node.md gives it. All of this blocks.
 
 Sealed frames are only appended, so a power cut spoils none that was synced. No frame crosses the end of a
 block, so a reader finds an offset by bisection.
