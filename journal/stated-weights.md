@@ -45,3 +45,5 @@ On rows in the same order, that model has the bits of 0.7.0. Of the losses in `t
 ## What is left
 
 A divisor that the first steps do not show counts by rows, as the rule says, with no refusal: one in compiled code or `shared_backward`, in weights scaled beforehand, or in a loss that a resume brings in later.
+
+An independent check (a model) trained 38 ordinary losses on two ranks. Two were refused although they are means by rows: both add up each row's own quotient in a Python loop, as for sequences of several lengths. In a graph, that looks like several heads with a mask each, so they must state `gang.batch_rows`.

@@ -192,3 +192,12 @@ def test_ranks_that_fill_all_the_memory_still_get_their_rows_from_one_task():
     [lease] = program.pool().leases
     program.bench.wait(30)
     assert (program.pool().leases, program.pool().revoked) == ([lease], [])
+
+
+def test_a_pool_that_is_refused_a_second_task_holds_back_no_other_pools_first():
+    program, _ = crowd(8)
+    for count in 1, 2, 3:  # Each task waits for the next.
+        program.want(count, pool="nested")
+        leases = program.pool("nested").leases
+        assert len(leases) == count
+        program.call(messages.Lend(program.caller, [leases[-1].id], True))

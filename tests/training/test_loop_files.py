@@ -479,7 +479,9 @@ def test_a_run_from_the_backup_stops_at_a_marker_until_it_is_told_to_go_on(tmp_p
     assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
 
 
-@pytest.mark.parametrize("way", ["tests", "tries", "renames", "in a folder"])
+@pytest.mark.parametrize(
+    "way", ["tests", "tries", "renames", "in a folder", "in a folder made anew", "by a link"]
+)
 def test_a_run_from_the_backup_stops_at_a_file_that_lost_steps_removed(tmp_path, monkeypatch, way):
     def act(gang, top):
         (top / "out" / "last").write_text("x")
@@ -487,7 +489,9 @@ def test_a_run_from_the_backup_stops_at_a_file_that_lost_steps_removed(tmp_path,
         with contextlib.suppress(FileNotFoundError):
             if gang.step == 5 and (way in ("tries", "renames") or file.exists()):
                 file.rename(top / "moved") if way == "renames" else file.unlink()
-                return (way == "in a folder" and file.parent.rmdir()) or 5
+                if way in ("in a folder", "in a folder made anew"):
+                    file.parent.rmdir()
+                return (way == "in a folder made anew" and file.parent.mkdir()) or 5
 
     def put_back():
         file.parent.mkdir(exist_ok=True)
@@ -497,15 +501,27 @@ def test_a_run_from_the_backup_stops_at_a_file_that_lost_steps_removed(tmp_path,
     file, real_open = tmp_path / "inbox" / "f", FileNotes.open
     monkeypatch.setattr(FileNotes, "_store", AsyncMock())
     (tmp_path / "out").mkdir()
+    if way == "by a link":
+        (tmp_path / "real").mkdir()
+        file.parent.symlink_to(tmp_path / "real")
     put_back()
     with pytest.raises(dl.GangFailedError):
         each_step(tmp_path, act, max_restarts=0)
     (tmp_path / "mended").touch()
     monkeypatch.setattr(FileNotes, "open", lambda notes, run, _: real_open(notes, run, True))
-    with pytest.raises(dl.GangFailedError, match=r"tests \S*inbox/f, .*put back.*'lost files'"):
+    with pytest.raises(dl.GangFailedError, match=r"tests \S*(inbox|real)/f, .*put back.*'lost files'"):
         each_step(tmp_path, act, resume=True, unchecked=[tmp_path / "mended"])
     put_back()
     assert each_step(tmp_path, act, resume=True, changed=["lost files"]) == [5]
+
+
+def test_any_number_of_folders_that_are_made_anew_show_it(tmp_path):
+    since, folders = tmp_path.stat().st_ctime, [tmp_path / str(number) for number in range(200)]
+    for folder in folders:
+        folder.mkdir()
+        lost_files.note_removal(str(folder))
+    assert all(lost_files.may_have_changed(str(folder / "f"), since) for folder in folders)
+    assert len(os.listxattr(tmp_path)) < 20
 
 
 def test_where_a_folder_takes_no_note_of_a_removal_any_change_of_it_counts(tmp_path, monkeypatch):

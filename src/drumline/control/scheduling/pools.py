@@ -69,6 +69,10 @@ class Pool:
         return self.want.count - len(self.leases)
 
     @property
+    def is_at_work(self) -> bool:
+        return any(held.occupied for held in self.leases.values())
+
+    @property
     def rank(self) -> tuple[int, float]:
         # Lent leases count too. Otherwise tasks that wait for subtasks would get the subtasks' slots.
         return (len(self.leases) + len(self.claims)) * self.slots, self.served_at
@@ -362,7 +366,7 @@ class Pools:
             and not machine.is_draining
             and machine.info.id not in pool.want.avoid
             # One task can always run, or ranks that fill all the memory would wait for their rows for ever.
-            and not (machine.workers_too_many(1) and any(held.occupied for held in pool.leases.values()))
+            and not (machine.workers_too_many(1) and pool.is_at_work)
         )
 
     def _honour_claims(self, machine: Machine) -> None:
@@ -496,7 +500,8 @@ class Pools:
 
 def _same_shape(failed: Pool, other: Pool) -> bool:
     a, b = failed.want, other.want
-    return a.kind == b.kind and a.slots == b.slots and a.memory == b.memory and a.avoid == b.avoid
+    is_alike = a.kind == b.kind and a.slots == b.slots and a.memory == b.memory and a.avoid == b.avoid
+    return is_alike and (other.is_at_work or not failed.is_at_work)  # A first task also fits on a full node.
 
 
 def _same_need(failed: Pool, other: Pool) -> bool:

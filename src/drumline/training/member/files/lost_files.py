@@ -7,10 +7,13 @@ import os
 import re
 import stat
 import time
+import zlib
 from collections.abc import Iterable
+from pathlib import Path
 
 _SET_ASIDE = re.compile(r"\..*\.lost(-\d+)?")
 _REMOVED_AT = "user.drumline.removed_at"  # An extended attribute of a folder.
+_MOST_NOTES = 16
 
 
 def set_aside(created: Iterable[tuple[str, str]]) -> None:
@@ -29,6 +32,15 @@ def note_removal(path: str) -> None:
     """On the folder itself, since the cluster's notes may be lost, and an absent file has no time."""
     with contextlib.suppress(OSError):
         os.setxattr(os.path.dirname(path), _REMOVED_AT, str(time.time()).encode())
+        if os.path.isdir(path):  # Its own note goes with it, and it may be made anew.
+            os.setxattr(*_note_above(path), str(time.time()).encode())
+
+
+def _note_above(folder: str) -> tuple[str, str]:
+    """A folder has little room for attributes, so once it has many, further names share one."""
+    above, name = os.path.split(folder)
+    own, notes = f"{_REMOVED_AT}.{zlib.crc32(os.fsencode(name)):x}", os.listxattr(above)
+    return above, own if own in notes or len(notes) < _MOST_NOTES else f"{_REMOVED_AT}.others"
 
 
 def may_have_changed(path: str, since: float) -> bool:
@@ -39,6 +51,10 @@ def may_have_changed(path: str, since: float) -> bool:
         found = os.path.dirname(found)
     if (status := os.lstat(found)).st_ctime < since or found == path:
         return status.st_ctime >= since
+    for folder in found, *map(str, Path(found).parents):
+        with contextlib.suppress(OSError):
+            if os.lstat(folder).st_ctime >= since and float(os.getxattr(*_note_above(folder))) >= since:
+                return True
     try:
         return float(os.getxattr(found, _REMOVED_AT)) >= since
     except OSError as error:
