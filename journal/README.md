@@ -1,6 +1,9 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their figures, and what failed. It describes the code of its day, so see [the manual](../README.md#documentation) for the present. [`bugs/`](bugs) has a short note on the cause of each bug.
+Each entry records one design decision: the problem, the options with their figures, and what failed. [`bugs/`](bugs) has a short note on the cause of each bug.
+
+**A decision still holds unless it is listed as [replaced](#replaced) or [partly replaced](#partly-replaced).** Each entry has the figures, the names and the
+files of its day, so see [the manual](../README.md#documentation) for the present. When you replace a decision, move its entry to one of those lists.
 
 ## The whole job, measured
 
@@ -40,7 +43,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Splitting CSV that has quoted line breaks](csv-splitting.md)
 - [Skipping the CSV lines that a filter rejects](csv-line-skipping.md)
 - [Two Parquet decoders, one answer](parquet-decoders.md)
-- [Files whose columns drift](schema-drift.md)
+- [Files whose columns drift](schema-drift.md), [in part](#partly-replaced)
 - [A night costs its window](pruning.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Writing Delta Lake tables](delta-writes.md)
@@ -52,12 +55,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [A batch engine on actors](batch-engine-on-actors.md)
 - [Refusing expressions that need other blocks](expression-check.md)
 - [Giving a dataset one value](one-value.md)
-- [A run's record holds its physical plan](physical-plan.md)
+- [A run's record holds its physical plan](physical-plan.md), [in part](#partly-replaced)
 - [Samples, limits, percentiles, partitioned writes and encoders](polars-methods.md)
 - [Windows and as-of joins](windows.md)
 - [Features over time, for a key of any size](long-windows.md)
 - [Counts and sums past 32 and 64 bits](overflow.md)
-- [Keeping the sides of a random split disjoint](random-split.md)
 - [Splitting by values](split-by-values.md)
 - [Joins and scans on TPC-H](join-planning.md)
 - [A join's hot and null keys, in many tasks](skewed-joins.md)
@@ -68,6 +70,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Preprocessing: where the time goes, and what moved it](preprocessing-speed.md)
 - [Operator speed](operator-speed.md)
 - [What a partition costs, and why Parquet was no faster than CSV](cost-of-a-partition.md)
+- [What reading costs before and beside the rows](fixed-costs-of-reading.md)
 - [Reading only what a query uses, and reading it from S3](reading-what-is-used.md)
 - [TPC-H again: the costs that are not decoding](small-queries.md)
 - [From 11 core-seconds a GB towards 7](cores-for-a-gigabyte.md)
@@ -78,7 +81,7 @@ Each entry records one design decision: the problem, the options with their figu
 
 ## Shuffles and the object store
 
-- [The shuffle: an index inside each map output, merged on its node](shuffle.md)
+- [The shuffle: an index inside each map output, merged on its node](shuffle.md), [in part](#partly-replaced)
 - [The shuffle at a terabyte: two passes, compressed](two-pass-shuffle.md)
 - [The shuffle at 40 TB: bucket by bucket](shuffle-by-bucket.md)
 - [A shuffle that goes on without copies](stashes.md)
@@ -95,9 +98,8 @@ Each entry records one design decision: the problem, the options with their figu
 ## Rows for training
 
 - [Getting a batch from the store into a step](loader.md)
-- [The shuffle window: mixing against memory and network](shuffle-window.md)
+- [The shuffle window: mixing against memory and network](shuffle-window.md), [in part](#partly-replaced)
 - [Scattering all rows before training](scattering.md)
-- [One epoch over rows that are sorted by label](sorted-labels.md)
 - [Telling ranks where their rows are](locating.md)
 - [Reading rows seconds ahead](seconds-ahead.md)
 - [Rows that must cross the network in every epoch](paced-reads.md)
@@ -109,8 +111,8 @@ Each entry records one design decision: the problem, the options with their figu
 
 - [The all-reduce: algorithm, waiting and language](all-reduce.md)
 - [The sum on one host, in stripes](stripes.md)
-- [The exchange between machines](exchange.md)
-- [Relays](relays.md)
+- [The exchange between machines](exchange.md), [in part](#partly-replaced)
+- [Relays](relays.md), [in part](#partly-replaced)
 - [Districts: two levels of hubs](districts.md)
 - [Lost packets](lost-packets.md)
 - [Large sums: threads in the relay lost](large-sums.md)
@@ -133,9 +135,9 @@ Each entry records one design decision: the problem, the options with their figu
 ## Placement, replacement and replicas
 
 - [Placing a gang by measurement](placement.md)
-- [Moving a gang off a slow machine](moving.md)
+- [Moving a gang off a slow machine](moving.md), [in part](#partly-replaced)
 - [The gang finds its own shape](shape.md)
-- [Second copies of a node's ranks](copies.md)
+- [Second copies of a node's ranks](copies.md), [in part](#partly-replaced)
 - [Copies that lag](lagging-copies.md)
 - [Spare hubs go, and replicas stay](spare-hubs-and-replicas.md)
 
@@ -147,7 +149,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A restart that overlaps its parts](early-start.md)
 - [Telling a hung rank from a slow one](stalls.md)
 - [A run keeps its ranks](sharing-slots.md)
-- [Going on with another size](resizing.md)
+- [Going on with another size](resizing.md), [in part](#partly-replaced)
 
 ## What a checkpoint saves and restores
 
@@ -159,7 +161,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The order of a restored set](set-order.md)
 - [One exact check of repeated steps](repeated-steps.md)
 - [Ranks hold one model](one-model.md)
-- [Files that lost steps wrote](own-logs.md)
+- [Files that lost steps wrote](own-logs.md), [in part](#partly-replaced)
 - [A loop may read a file or change it](loop-files.md)
 - [Edits that no code of the loop names](edits-that-libraries-read.md)
 - [Secrets in set-up's variables](secrets-of-set-up.md)
@@ -173,11 +175,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [What it takes to save, delete or condemn](evidence.md)
 - [Zones, lost programs and second copies of rows](zones.md)
 - [A backup that outlives the cluster](backup.md)
-- [A keyed job's log is kept in the backup](job-logs-in-the-backup.md)
+- [A keyed job's log is kept in the backup](job-logs-in-the-backup.md), [in part](#partly-replaced)
 
 ## Trainers and models
 
-- [PyTorch: equal models, and the weights of gradients](pytorch.md)
+- [PyTorch: equal models, and the weights of gradients](pytorch.md), [in part](#partly-replaced)
 - [Accumulated batches are weighed at the loss](weights-at-the-loss.md)
 - [A rank's weight is stated, or is its rows](stated-weights.md)
 - [DistributedDataParallel and Lightning on a gang](trainers.md)
@@ -186,32 +188,23 @@ Each entry records one design decision: the problem, the options with their figu
 - [Sharded tables](tables.md)
 - [Warm starts and encoders](warm-starts.md)
 
-## Programs that start again, and writes
+## Writes and stored calls
 
-- [Recognising the calls of a program that starts again](reruns.md)
-- [A training call is stored](stored-calls.md)
-- [Restarts compare exactly](exact-reruns.md)
 - [Committing a write](commits.md)
 - [Naming partitions, to replace them and to miss them](named-partitions.md)
 - [Copying a file into S3 once at most](single-copies.md)
-- [Receipts, and one ledger of writes](receipts.md)
-- [A write says what it put in each folder](slips.md)
-- [A lost program keeps its queries' work](kept-work.md)
+- [Receipts, and one ledger of writes](receipts.md), [in part](#partly-replaced)
+- [A write says what it put in each folder](slips.md), [in part](#partly-replaced)
 - [Runs and writes that outlast their program](finishing-stored-calls.md)
-- [What a retry looks at beside the files that a run read](what-a-retry-looks-at.md)
-- [A library before libc, under the watch of files](libc-shim.md)
+- [A library before libc, under the watch of files](libc-shim.md), [in part](#partly-replaced)
 
 ## Tasks, actors and variables
 
 - [The task runtime: one keeper, and batches](task-runtime.md)
 - [One actor system for tasks, executors and members](one-actor-system.md)
-- [What workers inherit from the program](what-workers-inherit.md)
+- [What workers inherit from the program](what-workers-inherit.md), [in part](#partly-replaced)
 - [Comparing large values at every call](comparing-at-every-call.md)
-- [Changed variables are declared](declared-variables.md), which replaces the next four
-- [Flags that say "set up"](set-up-flags.md)
-- [A simpler rule for such flags, and why it lost](simpler-rules-for-flags.md)
-- [A missed set-up is found by its values](set-ups-by-their-values.md)
-- [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md)
+- [Changed variables are declared](declared-variables.md)
 
 ## Sharing a cluster
 
@@ -267,5 +260,45 @@ Each entry records one design decision: the problem, the options with their figu
 - [The nightly job under resets](nightly-under-resets.md)
 - [A recorded history of 0.7.0](recorded-history-of-0.7.md)
 - [The arguments for open bugs, checked](check-of-open-bugs.md)
+- [The leads that were left in files and queries](leads-in-files-and-queries.md)
 - [The code, read against what it relies on](dependencies.md)
 - [The time that CI takes](ci-time.md)
+
+## Replaced
+
+The code of these is gone. Read them to learn why the design lost.
+
+| Entry | What holds now |
+|---|---|
+| [Recognising the calls of a program that starts again](reruns.md) | A program [runs at most once](program-steps.md), and [its stored calls go on](finishing-stored-calls.md) |
+| [A training call is stored](stored-calls.md) | A program [runs at most once](program-steps.md), and [its stored calls go on](finishing-stored-calls.md) |
+| [Restarts compare exactly](exact-reruns.md) | A program [runs at most once](program-steps.md), and [its stored calls go on](finishing-stored-calls.md) |
+| [What a retry looks at beside the files that a run read](what-a-retry-looks-at.md) | A program [runs at most once](program-steps.md), and [its stored calls go on](finishing-stored-calls.md) |
+| [A lost program keeps its queries' work](kept-work.md) | A program [runs at most once](program-steps.md), and [its stored calls go on](finishing-stored-calls.md) |
+| [Flags that say "set up"](set-up-flags.md) | [Changed variables are declared](declared-variables.md) |
+| [A simpler rule for such flags, and why it lost](simpler-rules-for-flags.md) | [Changed variables are declared](declared-variables.md) |
+| [A missed set-up is found by its values](set-ups-by-their-values.md) | [Changed variables are declared](declared-variables.md) |
+| [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md) | [Changed variables are declared](declared-variables.md) |
+| [One epoch over rows that are sorted by label](sorted-labels.md) | [All rows are scattered](scattering.md) |
+| [Keeping the sides of a random split disjoint](random-split.md) | Rows are [split by their values](split-by-values.md) |
+
+## Partly replaced
+
+| Entry | What holds | What is replaced |
+|---|---|---|
+| [Receipts, and one ledger of writes](receipts.md) | Receipts beside the files | The ledger of writes, by [steps](program-steps.md) |
+| [A write says what it put in each folder](slips.md) | Noticing a lost file | Late copies, by [single copies](single-copies.md). Lost partitions, by [their names](named-partitions.md) |
+| [A keyed job's log is kept in the backup](job-logs-in-the-backup.md) | The log, and its place | What it records, by [steps](program-steps.md) |
+| [A library before libc, under the watch of files](libc-shim.md) | The library | The watch of a retry's files, by [steps](program-steps.md) |
+| [Files that lost steps wrote](own-logs.md) | Removing repeated lines | The rest, by [the rule for a loop's files](loop-files.md) |
+| [What workers inherit from the program](what-workers-inherit.md) | A call has a copy of the script's variables | Sending all modules' variables, by [declarations](declared-variables.md) |
+| [PyTorch: equal models, and the weights of gradients](pytorch.md) | Equal first models, sparse gradients and export | Inferred weights, by [stated ones](stated-weights.md) |
+| [The shuffle window: mixing against memory and network](shuffle-window.md) | Windows and buffers | Windows alone by default, by [the scatter](scattering.md) |
+| [The shuffle: an index inside each map output, merged on its node](shuffle.md) | The index in each map output | Merging on nodes, by [a second pass](two-pass-shuffle.md) |
+| [Files whose columns drift](schema-drift.md) | How types are reconciled | Refusing a file for an unused column, by [reading what is used](reading-what-is-used.md) |
+| [A run's record holds its physical plan](physical-plan.md) | The record holds the plan | Resuming every release's runs, by [the last one's](old-runs.md) |
+| [The exchange between machines](exchange.md) | Hubs | Their place in the members, by [relays](relays.md) |
+| [Relays](relays.md) | Relays | Hubs on spare machines, which [were deleted](spare-hubs-and-replicas.md) |
+| [Moving a gang off a slow machine](moving.md) | The guard of files | The trial and the probe, by [replicas](copies.md). When to move, by [the gang's shape](shape.md) |
+| [Second copies of a node's ranks](copies.md) | A replica races its twin | The choice of suspects, by [the gang's shape](shape.md) |
+| [Going on with another size](resizing.md) | Dealing rows to another number of ranks | The rest, by [shared slots](sharing-slots.md) |
