@@ -58,7 +58,8 @@ No kept gain is beyond two standard errors, and **the changes were not timed tog
 ### The guessed message
 
 Finding what a function reaches, and whether it has changed, takes the member longer than copying the arrays. In most loops only the arrays' bytes change. So once two messages have been alike,
-the member sends the same again with the new bytes, and checks it while the helpers wake, read it and run the probe. **No helper takes a piece before the verdict.** A wrong guess costs one more message, and nothing has to be undone.
+the member sends the same again with the new bytes, and checks it while the helpers wake and read it. **No helper runs the function before the verdict.** A wrong guess costs one more message.
+When the gain above was timed, they also ran the probe meanwhile. That [gave wrong sums](bugs/a-probe-ran-on-a-guess.md), so part of the gain may have gone.
 
 ### The order of answers
 

@@ -145,6 +145,17 @@ def test_only_the_order_to_end_them_shows_it(answer):
     assert leases[0] in node.leases and not await_start(program, run, second.result()).done
 
 
+def test_a_node_that_refused_the_order_is_asked_again():
+    program = (bench := Bench(slots=1)).program()
+    run, node = stall_a_member(bench, program, is_group=True)
+    program.call(messages.FinishUnchanged(program.caller, run.id))
+    bench.obey(node, succeeds=False)
+    node.is_stalled = False
+    second = program.admit(program.open_run(2))
+    bench.wait(9)
+    second.result()
+
+
 @pytest.mark.parametrize("end", ["it obeys", "it falls silent", "it obeys a new leader"])
 def test_a_group_waits_for_the_actors_of_its_jobs_last_and_holds_nothing_meanwhile(end):
     program = (bench := Bench(slots=1)).program()

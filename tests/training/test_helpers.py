@@ -268,7 +268,7 @@ def answer(fn):
 
 
 def work(fn, order):
-    return answer(fn), lambda: 1
+    return answer(fn), 1
 
 
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
@@ -287,10 +287,10 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
 
 
 @pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
-def test_after_calls_that_changed_nothing_no_piece_is_computed_from_the_guess(steps, monkeypatch):
+def test_after_calls_that_changed_nothing_nothing_is_computed_from_the_guess(steps, monkeypatch):
     def work(fn, order):
-        seen = answer(fn)
-        return seen, lambda: computed.write(seen) and 1
+        computed.write(seen := answer(fn))
+        return seen, 1
 
     monkeypatch.setattr(helpers, "FREE_STARTS", 99)
     computed = mmap.mmap(-1, 2**20)
@@ -348,15 +348,31 @@ def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newe
         team.end()
 
 
+def test_a_helper_that_dies_between_calls_is_replaced():
+    team = helpers.Helpers(1, work, ALONE)
+    try:
+        assert team.begin(int, b"", 2**23)
+        await_answers(team)
+        assert team.all_answer(answer(int))
+        os.kill(team._processes[0].pid, signal.SIGKILL)
+        for is_alive in False, True:
+            assert team.begin(int, b"", 2**23)
+            await_answers(team)
+            team.all_answer(answer(int), 0)
+            assert team.all_answer(answer(int)) == is_alive
+    finally:
+        team.end()
+
+
 @pytest.mark.parametrize("late_answer", [b"right", b"wrong"])
 def test_a_helper_is_awaited_for_its_pieces_and_one_with_none_only_afterwards(late_answer):
     words = mmap.mmap(-1, 16)  # How many have begun, and whether the first may end.
 
     def work(fn, order):
         if _atomics.add(words, 0, 1) > 1:
-            return b"right", lambda: 3
+            return b"right", 3
         _atomics.wait_until(words, 8, 1, 0)
-        return late_answer, int
+        return late_answer, 0
 
     team = helpers.Helpers(2, work, ALONE)
     try:
@@ -451,6 +467,24 @@ def test_the_bits_stay_through_relays_and_a_restart(connected, monkeypatch):
     fit = partial(numpy_fit, trouble="", name="helped")
     result = dl.train(fit, rows(), workers=3, slots_per_worker=2, name="helped", checkpoint_every=5)
     assert (result.generations, result.values[0][0]) == (2, clean)
+
+
+def test_the_function_never_meets_new_rows_with_the_last_calls_state(connected):
+    def fit(gang):
+        let_helpers_go_first(gang)
+        settings, found = {"scale": 1}, []
+        weight_of = lru_cache(8)(lambda kind: kind * settings["scale"])
+
+        def fn(piece):
+            return np.array([piece["counts"].sum() * weight_of(int(piece["kind"][0]))])
+
+        for kind in [1] * 9 + [2]:
+            settings["scale"] = kind
+            batch = {"kind": np.full(100, kind), "counts": np.arange(100) // 50}
+            found += gang.map_reduce(fn, batch, 25).tolist()
+        return found
+
+    assert dl.train(fit, workers=1, slots_per_worker=2).values == [[50] * 9 + [200]]
 
 
 def test_an_exception_in_a_helpers_piece_is_raised_by_the_member(connected):

@@ -153,6 +153,8 @@ class Controller:
                     self._allocator.table.machines[member.info.id].asked_at = None
                     if succeeded:
                         self._state.generations.old_holders.note_obeyed(member.info.id, order.version)
+                    else:
+                        self._state.generations.old_holders.note_refused(member.info.id)
             case effects.Posted():
                 self._watches.posted(event)
             case effects.ClockSet(forward_s):
@@ -320,6 +322,7 @@ class Controller:
         self._nodes.give_up_stuck()
         self._membership.ward_leases.expire()
         self._nodes.review_splits()
+        self._state.generations.old_holders.ask_again()
         if self._rebuilt_at is None:
             return
         self._retry_waiting()

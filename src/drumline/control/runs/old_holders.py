@@ -28,6 +28,7 @@ class OldHolders:
         self._outbox, self._table, self._preparing_s = outbox, table, preparing_s
         self._unconfirmed: dict[str, dict[str, int]] = {}  # By line and node: the last order that is too old.
         self._holds: dict[str, tuple[float, float]] = {}  # By line: when it may start, and when prepare.
+        self._refusing: dict[str, None] = {}
 
     def note_ended(self, lease: Lease) -> None:
         if lease.rank >= 0:  # A relay runs none of the user's code.
@@ -55,6 +56,16 @@ class OldHolders:
                 del nodes[node]
             if not nodes:
                 del self._unconfirmed[line]
+
+    def note_refused(self, node: str) -> None:
+        """It failed at its orders, and nothing else may ever ask it again."""
+        self._refusing[node] = None
+
+    def ask_again(self) -> None:
+        """Call it as time passes."""
+        for node in filter(self._lines_on, self._refusing):
+            self._table.ask(node)
+        self._refusing.clear()
 
     def hold_back(self, lines: Iterable[str], until: float, may_prepare: bool = True) -> None:
         self._holds = {line: hold for line, hold in self._holds.items() if hold[0] > self._outbox.now}

@@ -22,9 +22,9 @@ FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
 _LINE, _VERDICT = 128, 64
-_UNDECIDED, _WRONG, _RIGHT = range(3)  # Of the message. No piece is taken before the verdict.
-# Given the function and an order, it gives the answer, and what then computes pieces and counts them.
-Work = Callable[[Any, bytes], tuple[bytes, Callable[[], int]]]
+_UNDECIDED, _WRONG, _RIGHT = range(3)  # Of the message. None of the user's code runs on a guess.
+# Given the function and an order, it computes pieces. It gives the answer and their number.
+Work = Callable[[Any, bytes], tuple[bytes, int]]
 
 
 class _Process(NamedTuple):
@@ -75,8 +75,8 @@ class Helpers:
         """
         now, ready = monotonic(), select.poll()
         for seat, process in enumerate(self._processes):
-            # One that has not even woken sits this call out.
-            if process.answers in self._owing and self._claim(seat):
+            # One that has not even woken sits this call out, unless it has died.
+            if process.answers in self._owing and self._claim(seat) and not _is_closed(process.answers):
                 self._owing.remove(process.answers)
             elif process.answers in self._owing:
                 ready.register(process.answers, select.POLLIN)
@@ -162,13 +162,19 @@ class Helpers:
                 self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
-                    answer, compute = self._work(*mirror.receive())
+                    message = mirror.receive()
                     _atomics.wait_until(self._bell, _VERDICT, _WRONG, 0)
                     is_right = _atomics.add(self._bell, _VERDICT, 0) == _RIGHT
-                    os.write(answers, answer + bytes([compute()]) if is_right else bytes(1))
+                    answer, pieces = self._work(*message) if is_right else (b"", 0)
+                    os.write(answers, answer + bytes([pieces]))
                     mirror.rewind()
         finally:
             os._exit(1)
+
+
+def _is_closed(empty_pipe: int) -> bool:
+    (ready := select.poll()).register(empty_pipe, select.POLLIN)
+    return bool(ready.poll(0))
 
 
 def _disable_descriptors(but: set[int]) -> None:

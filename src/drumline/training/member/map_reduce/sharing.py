@@ -287,15 +287,12 @@ class MapReduce:
         with self._seeds:
             return xxh3_64(self._try_out(fn, rows).tobytes()).digest()
 
-    def _help(self, fn: Function, order: bytes) -> tuple[bytes, Callable[[], int]]:
+    def _help(self, fn: Function, order: bytes) -> tuple[bytes, int]:
         """It runs in a helper."""
         probe, self._tensors, key, task = pickle.loads(order)
-
-        def compute() -> int:
-            self._compute_own(call := _Call(fn, key, Reach(()), 0), *task)
-            return len(call.own_pieces)
-
-        return self._probe(fn, {name: each.copy() for name, each in probe.items()}), compute
+        answer = self._probe(fn, {name: each.copy() for name, each in probe.items()})
+        self._compute_own(call := _Call(fn, key, Reach(()), 0), *task)
+        return answer, len(call.own_pieces)
 
     def _compute_own(self, call: _Call, shelf: Shelf, form: Form, piece_rows: int, terms: int) -> None:
         for _ in self._complete_batches(call, shelf, form, piece_rows, terms):
