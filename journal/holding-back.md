@@ -14,4 +14,4 @@ A holder is doubtful if it is an actor, a group whose job has a gang in the queu
 It is young while its age is under a quarter of the gang's wait. Holders that last L seconds are all young once the gang has waited 4 L, so the stream is
 stopped and the gang starts. A holder that does wait for a held request grows old, since its age rises four times as fast as that limit, and the request passes.
 
-`control/scheduling/overtaking.py` has the rule, and [the manual](../docs/jobs.md#who-goes-first) describes it for users.
+`control/scheduling/overtaking.py` has the rule, and [the manual](../docs/internals/placement.md#who-goes-first) describes it for users.

@@ -9,4 +9,4 @@ unify dictionaries with nulls for pandas. It fails on its own tables too.
 
 **Fix.** None is possible in the writer. Under any other name, other readers would silently get a text in place of the null.
 
-**Test.** None: the fault is PyArrow's, and [the manual](../../docs/files.md#written-files) names it.
+**Test.** None: the fault is PyArrow's, and [the manual](../../docs/internals/reading.md#written-files) names it.
