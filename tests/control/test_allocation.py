@@ -100,7 +100,7 @@ def test_a_gang_is_not_put_back_on_a_node_that_has_stopped(nodes):
     bench.nodes["n1"].is_silent = True
     answer = program.send(AdmitGang(program.caller, run.id, 0, None, may_be_early=True))
     bench.wait(5.5)
-    assert answer.result().generation == 1
+    assert answer.result().generation == 1 and answer.result().is_early
     assert "n1" not in {lease.node for lease in answer.result().leases}
 
 

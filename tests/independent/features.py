@@ -95,7 +95,8 @@ def through_partitions(rows, folder):
     rows.write_parquet(folder, partition_by="airport", overwrite=True)
     for path in folder.rglob("*.parquet"):
         pq.ParquetFile(path, page_checksum_verification=True).read()
-    return pl.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=True).select(rows.columns).sort("id")
+    written = pl.read_parquet(f"{folder}/**/*.parquet", hive_partitioning=True)
+    return written.select(*rows.columns, pl.exclude(rows.columns)).sort("id")  # Any further column shows.
 
 
 QUERIES = {
