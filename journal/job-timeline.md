@@ -19,6 +19,7 @@ Only the first was built. The others were turned down on reading the code.
 - **Losses.** A session sends its whole timeline each time, so a new leader gets all of it. The leader stores it every 10 s and at each of the job's events. If both are lost, up to 10 s count toward that fault.
 - **Steps are counted late.** Splitting each moment by the last known shares would give a wait of 30 s for rows to "own work", since ranks report only when the step ends. So the seconds are held until a report comes.
 - **Lost steps count where they are done again,** up to the step that the run had reached. The first time, nobody knows that they will be lost.
+- **A process's start and end are not the user's code.** At first all time outside a session was one `code` part, "starting, ending or not connected", which was half of a 13 s job of steps. The job's log already tells the leader when a step's function begins and returns, so that gap is now cut in three. In a job of four steps and 17.2 s, at a load near 20, 5.8 s went to starting eight processes and 2.1 s to ending them. A step that slept for 2 s had 2.0 s.
 - **Matching lines.** One added import would move every line, and make the whole night a difference. So a line of the script is known by a checksum of its text, which is read once, off the loop. The text is not stored, as it may hold a secret.
 - **`sys._current_frames` can deadlock before Python 3.11.9,** if the cycle collector starts inside it (CPython's gh-106883). We never saw that, but a night now calls it 100,000 times, so the collector is off during the call.
 

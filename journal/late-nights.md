@@ -32,3 +32,14 @@ A first step is slow, and so is a first forecast. So the status shows each forec
 - **The URL has a record of its own.** It is sealed as all records are, and goes with the last notice. An error is told by its class or status, since the library's text has the URL.
 - **A key keeps its first due time.** Otherwise cron's retry at 06:30 would be due at 06:00 of the next day, and no longer late.
 - **`submit` waits up to 5 s for the last notice,** since `drumline slurm` stops its cluster as soon as the job has ended.
+
+## What an independent check (a model) found
+
+| Fault | Mend |
+|---|---|
+| Each job of a series forecast all those before it, every second. A backfill of 200 keys made 20,100 forecasts a second on the leader's loop | One pass keeps a running sum: 200 |
+| A night that `submit` refused, as for a missing file, posted nothing. Nor did a retry behind a stuck key | `submit` posts `refused`, and the leader tells the retry |
+| `submit \| head` would post `unreachable`, since a broken pipe is a `ConnectionError` | It posts nothing |
+| After a mistyped URL, the corrected one waited for up to an hour behind each unsent notice | They go to the newest URL |
+| A step's `dl.stop(3)` was told as "has finished", and was the series' last success in Prometheus. A gate that refused every night's model raised no alert | The text has the code, and only 0 is a success |
+| Under `drumline slurm` or `drumline node`, every program and worker inherited `$DRUMLINE_NOTIFY` | A node drops it |

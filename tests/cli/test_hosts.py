@@ -16,7 +16,7 @@ from tests.support.waiting import wait_for
 @pytest.mark.parametrize("count", [1, 3])
 def test_separately_started_processes_form_a_cluster_and_end_on_sigterm(make_cluster, count):
     c = make_cluster(up=False)
-    env = {"DRUMLINE_TOKEN": c.cli("token", "--dir=first").stdout}
+    env = {"DRUMLINE_TOKEN": c.cli("token", "--dir=first").stdout, "DRUMLINE_NOTIFY": "secret"}
     addresses = ports.choose_addresses(count)
     listed = ",".join(addresses)
     with ports.claim(addresses):
@@ -32,6 +32,7 @@ def test_separately_started_processes_form_a_cluster_and_end_on_sigterm(make_clu
         wait_for(lambda: "2 of 2 nodes" in c.cli("status", "--dir=first", check=False).stdout, "two nodes")
     program = c.write("import drumline as dl; print(dl.get(dl.remote(lambda: 6 * 7).remote()))")
     assert c.cli("submit", "--dir=first", program).stdout == "42\n"
+    c.cli("submit", "--dir=first", c.write("import os; assert 'DRUMLINE_NOTIFY' not in os.environ"))
     assert {node["pid"] for node in c.json("status", "--dir=first")["nodes"]} == {d.pid for d in daemons[-2:]}
     assert "spans hosts" in c.cli("up", "--dir=first", check=False).stderr
 

@@ -39,7 +39,7 @@ def test_an_ended_runs_figures_are_stored_with_their_own_step():
     archive.note_progress(GangProgress("r1", step=350, metrics={"loss": 350}), has_ended=False)
     archive.note_metrics("r1", MetricHistory(0, {"loss": Series(1, [360], [360])}), has_ended=True)
     [stored] = (each.progress for each in saved if isinstance(each, ProgressRecord))
-    assert (stored.step, stored.metrics) == (350, {"loss": 350})
+    assert (stored.step, stored.metrics) == (360, {"loss": 360})  # As its plot ends.
 
 
 def test_a_paused_programs_run_is_marked_as_silent(make_cluster):

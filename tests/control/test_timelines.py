@@ -7,6 +7,7 @@ import pytest
 
 from drumline.control.jobs.jobs import ENDED_JOBS_KEPT
 from drumline.protocol import control_messages as messages
+from drumline.protocol.call_messages import NoteCall
 from drumline.protocol.status_messages import GetTimeline, Progress, ReportProgress
 from drumline.protocol.timeline import Activity, SessionTimeline, Timeline
 from drumline.protocol.types import Caller
@@ -53,10 +54,10 @@ def test_its_turn_a_lost_program_and_a_retry_are_all_named():
     bench.wait(5)
     bench.register("n0")
     bench.submit(key="one", series="s").result()
-    code, query, lost, ended = activities(bench, "one")
+    start, query, lost, ended = activities(bench, "one")
     assert query[:2] == ("query", "night.py:3") and query[2] + lost[2] == 15 and lost[2] <= 10
     assert lost[:2] == ("fault", "its node n0 died")
-    assert (code, ended) == (("code", "", 5), ("fault", "it had failed or was cancelled", 5))
+    assert (start[::2], ended) == (("set-up", 5), ("fault", "it had failed or was cancelled", 5))
 
 
 def test_a_new_leader_has_all_that_the_program_measured_meanwhile():
@@ -91,3 +92,14 @@ def test_it_goes_with_its_job():
         program = bench.program()
         program.call(messages.CloseJob(program.caller, "finished"))
     assert sum(key.startswith("timeline/") for key in bench.records) == ENDED_JOBS_KEPT
+
+
+def test_a_steps_code_is_told_from_the_start_and_end_of_its_process():
+    bench = Bench()
+    bench.wait(1)
+    program = bench.submitted()
+    for index, seconds in enumerate((2, 7)):
+        bench.wait(seconds)
+        program.call(NoteCall(program.caller, index, b"note", step="fetch", runs_code=not index))
+    bench.wait(1)
+    assert activities(bench, "j1") == [("set-up", "the program's processes", 3), ("code", "step fetch", 7)]

@@ -140,3 +140,25 @@ def test_receivers_that_hang_take_only_so_many_processes(bench):
         end(bench, bench.submitted(notify=URL), 0)
     bench.wait(3)
     assert len(bench.posts) == watches.POSTS_AT_ONCE
+
+
+def test_a_retry_behind_a_stuck_key_is_told_and_a_new_url_gets_what_is_unsent(bench):
+    end(bench, bench.submitted(key="one", series="s"), 1)
+    for url in URL + "typo", URL:
+        with pytest.raises(SeriesStuckError):
+            bench.submit(key="two", series="s", notify=url).result()
+        bench.wait(2)
+        assert [post.url for post in bench.posts] == [url]
+        events = deliver(bench, None if url == URL else "the answer was 404")
+    assert events == ["failed", "failed"]
+
+
+def test_each_job_of_a_backfill_is_forecast_once(bench, monkeypatch):
+    calls = []
+    monkeypatch.setattr(watches.forecast, "left_of_job", lambda *given: calls.append(given) or 100)
+    for day in range(30):
+        bench.submit(key=f"day {day}", series="s", due_at=2500).result()
+    bench.submit(key="alone", due_at=2500).result()
+    bench.wait(2)
+    assert len(calls) <= 3 * 31
+    assert [job.is_late for job in bench.status().jobs] == [False] * 24 + [True] * 6 + [False]

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 import typer
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from drumline.cli.watching import due_time
@@ -101,6 +102,8 @@ def test_submit_itself_tells_of_a_cluster_that_is_down(receiver, make_cluster):
     program = cluster.write("pass")
     assert cluster.cli("submit", "--key=k", f"--notify={receiver.url}", program, check=False).returncode == 69
     assert [(notice["event"], notice["key"]) for notice in receiver.notices] == [("unreachable", "k")]
+    cluster.cli("submit", f"--notify={receiver.url}", "absent.py", check=False)
+    assert receiver.notices[1]["event"] == "refused" and "absent.py" in receiver.notices[1]["text"]
     refused = cluster.cli("submit", f"--notify=ftp://127.0.0.1/{SECRET}", program, check=False).stderr
     assert "takes a URL" in refused and SECRET not in refused
 
@@ -147,6 +150,7 @@ def test_each_alert_fires_on_the_served_metrics_and_none_on_a_healthy_cluster(tm
         [GangStatus(*gang), GangStatus("r0", *gang[1:3], "finished", *gang[4:], ended_at=7)],
     )
     jobs = [job("j1", "cancelled", timed_out=True, ended_at=1), healthy.jobs[1]]
+    jobs.append(replace(healthy.jobs[2], exit_code=3))  # A step has stopped it, which is no success.
     sick = Status(
         [], [], [*jobs, job("j5", "running", due_at=1, is_late=True)], [GangStatus(*gang, stall="x")]
     )

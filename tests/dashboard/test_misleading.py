@@ -118,3 +118,21 @@ def test_a_running_runs_timeline_goes_by_the_servers_clock(served, page):
     expect(page.locator("#timeline")).to_contain_text("2080-06")
     page.route("**/api/status", lambda route: route.fulfill(status=503))
     expect(page.locator("#problem")).to_contain_text("out of date since 2080-06")
+
+
+def test_a_plots_heading_marks_a_rounded_figure(served, page, answers):
+    answers["runs/r1/metrics"]["reported"] = [["score", [[0, 0.5], [1, 0.99996]]]]
+    page.goto(f"{served[0]}#run=r1")
+    expect(page.locator("#plots h3")).to_have_text("score: ≈1")
+
+
+def test_a_node_that_is_passed_over_comes_first_and_a_filter_starts_at_the_first_page(served, page, answers):
+    nodes = answers["status"]["nodes"] = [answers["status"]["nodes"][0] | {"id": f"n{i}"} for i in range(300)]
+    nodes[299]["trouble"] = "two members died"
+    page.goto(served[0])
+    expect(page.locator("#nodes tbody tr").first).to_contain_text("n299passed overtwo members died")
+    expect(page.locator("#node-map rect.amber")).to_have_count(1)
+    page.locator("#nodes-pages button", has_text="Next").click()
+    expect(page.locator("#nodes-pages")).to_contain_text("100 of 300")
+    page.fill("#node-filter", "n1")
+    expect(page.locator("#nodes-pages")).to_contain_text("50 of 111")

@@ -184,3 +184,12 @@ def test_an_outage_is_not_drawn_as_running_time(make_cluster, page):
     assert elected[0]["time"] < elected[1]["silent_since"] < killed_at < elected[1]["time"]
     page.goto(f"{link_of(cluster)}#run=r1")
     expect(page.locator("#timeline .outage")).to_have_count(1)
+
+
+def test_an_extra_attempt_is_explained(make_cluster, page):
+    cluster = make_cluster(nodes=2, slots=1)
+    cluster.cli("submit", "--detach", cluster.write(STUCK))
+    page.goto(link_of(cluster))
+    expect(page.locator("#tasks tbody tr").nth(1)).to_contain_text("an extra attempt")
+    expect(page.locator("#tasks tbody tr").first).not_to_contain_text("extra")
+    assert "again as it is slow" in cluster.cli("status").stdout

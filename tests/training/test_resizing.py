@@ -313,6 +313,19 @@ def test_init_from_refuses_what_does_not_fit(source, tracked, message):
         dl.train(lambda gang: gang.track(**tracked), workers=1, init_from=source)
 
 
+def test_init_from_refuses_what_an_object_cannot_load():
+    class Model:
+        def state_dict(self):
+            return {}
+
+        def load_state_dict(self, state):
+            raise RuntimeError("size mismatch")
+
+    first = dl.train(lambda gang: gang.track(model=Model()), workers=1)
+    with pytest.raises(dl.ResumeError, match=r"Leave out init_from.*size mismatch"):
+        dl.train(lambda gang: gang.track(model=Model()), workers=1, init_from=first.run)
+
+
 def test_min_workers_keeps_all_ranks_on_fewer_slots():
     assert dl.train(lambda gang: gang.size, workers=8, min_workers=2).values == [8] * 8
     with pytest.raises(dl.GangRefusedError):

@@ -2,8 +2,11 @@
 
 import sys
 from collections.abc import Iterable, Sequence
+from datetime import datetime
 
 import msgspec
+
+from drumline.protocol.status_messages import Event
 
 PIPE_WIDTH = 10_000  # So that a row stays on one line for grep.
 
@@ -41,6 +44,15 @@ def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], title:
             console.print(Text(f"\n{printable(title)}", style="bold cyan"))
         console.print(table)
     print("\n".join(line.rstrip() for line in drawn.get().splitlines()))
+
+
+def print_events(events: Iterable[Event], title: str | None = None) -> None:
+    rows = [(date(each.time), each.kind, each.subject, each.text) for each in events]
+    print_table(["time", "event", "subject", "detail"], rows, title)
+
+
+def date(time: float) -> str:
+    return f"{datetime.fromtimestamp(time):%F %T}"
 
 
 def size(count: float) -> str:

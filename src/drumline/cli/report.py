@@ -1,13 +1,12 @@
 """The command that says where a job's time went."""
 
 import asyncio
-from datetime import datetime
 from typing import Annotated
 
 from typer import Argument, Option
 
 from drumline.cli.common import Dir, Json, connected
-from drumline.cli.output import print_json, print_table, printable
+from drumline.cli.output import print_events, print_json, print_table, printable
 from drumline.dashboard.report import Part, Report, Row, make_report
 from drumline.runtime.session.display import duration
 
@@ -79,6 +78,5 @@ def _show(found: Report) -> None:
     ]
     print_table(["from", "kind", "where", "what", *columns, "most of it"], rows, "By line")
     if events := found.events:
-        lines = [[f"{datetime.fromtimestamp(e.time):%F %T}", e.kind, e.subject, e.text] for e in events]
-        cut = f" (the last {EVENTS_SHOWN} of {len(lines):,})" * (len(lines) > EVENTS_SHOWN)
-        print_table(["time", "event", "subject", "detail"], lines[-EVENTS_SHOWN:], f"Meanwhile{cut}")
+        cut = f" (the last {EVENTS_SHOWN} of {len(events):,})" * (len(events) > EVENTS_SHOWN)
+        print_events(events[-EVENTS_SHOWN:], f"Meanwhile{cut}")

@@ -1,13 +1,12 @@
 """Commands that show what training runs did."""
 
 import time
-from datetime import datetime
 from typing import Annotated
 
 from typer import Argument
 
 from drumline.cli.common import Dir, Json, ask
-from drumline.cli.output import print_json, print_table
+from drumline.cli.output import date, print_json, print_table
 from drumline.cli.status import last_values, state_of
 from drumline.errors import Error
 from drumline.protocol.metric_history import for_json
@@ -25,7 +24,7 @@ def runs(json: Json = False, dir: Dir = None) -> None:
     rows = [
         (
             *(gang.run, gang.name, gang.job, state_of(gang)),
-            gang.started_at and f"{datetime.fromtimestamp(gang.started_at):%F %T}",
+            gang.started_at and date(gang.started_at),
             _took(gang),
             *(epoch_of(gang.epoch, gang.epochs), gang.step, gang.generation, last_values(gang), gang.error),
         )

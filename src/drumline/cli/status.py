@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Sequence
-from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +9,7 @@ import msgspec
 from typer import Option
 
 from drumline.cli.common import Dir, Json, ask
-from drumline.cli.output import counted, print_json, print_table, size
+from drumline.cli.output import counted, date, print_json, print_table, size
 from drumline.errors import ClusterUnavailableError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.processes import Daemon
@@ -108,8 +107,9 @@ def _show(current: Status) -> None:
 def _show_nodes(nodes: Sequence[NodeStatus]) -> None:
     title, has_zones = "Nodes", any(node.zone for node in nodes)
     if len(nodes) > MAX_ROWS:
-        title += f" ({MAX_ROWS} of {len(nodes):,}, the dead and the fullest first; --json has all)"
-        nodes = sorted(nodes, key=lambda n: (n.state == "alive", -n.store_bytes - n.spilled_bytes))[:MAX_ROWS]
+        title += f" ({MAX_ROWS} of {len(nodes):,}, the dead, troubled and fullest first; --json has all)"
+        fullest = sorted(nodes, key=lambda node: -node.store_bytes - node.spilled_bytes)
+        nodes = sorted(fullest, key=lambda node: (node.state == "alive", not node.trouble))[:MAX_ROWS]
     rows = [
         (
             node.id,
@@ -155,7 +155,7 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
         (
             job.id,
             job.name,
-            job.state,
+            "silent" if job.silent_s else job.state,
             job.node,
             job.restarts,
             job.exit_code,
@@ -168,19 +168,15 @@ def show_jobs(jobs: Sequence[JobStatus], title: str | None = None) -> None:
     )
     for job in jobs:
         if job.due_at and job.state == "running":
-            ends = f", and should end at {_date(job.projected_at)}" if job.projected_at else ""
-            print(f"Job {job.id} is {'LATE: it is ' * job.is_late}due at {_date(job.due_at)}{ends}")
-
-
-def _date(time: float) -> str:
-    return f"{datetime.fromtimestamp(time):%F %T}"
+            ends = f", and should end at {date(job.projected_at)}" if job.projected_at else ""
+            print(f"Job {job.id} is {'LATE: it is ' * job.is_late}due at {date(job.due_at)}{ends}")
 
 
 def _show_stages(jobs: Sequence[JobStatus]) -> None:
     rows = [
         (
-            *(job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}", f"{stage.rows:,}", stage.redone_tasks),
-            *(stage.running, duration(stage.seconds), stage.line),
+            *(job.id, stage.name, f"{stage.done:,}/{stage.tasks:,}" if stage.tasks else None),
+            *(f"{stage.rows:,}", stage.redone_tasks, stage.running, duration(stage.seconds), stage.line),
         )
         for job in jobs
         for stage in job.stages
@@ -195,7 +191,7 @@ def _show_tasks(jobs: Sequence[JobStatus]) -> None:
         (
             job,
             stage,
-            task.tasks[0],
+            f"{task.tasks[0]}, again as it is slow" if task.is_extra else task.tasks[0],
             task.node,
             task.pid,
             duration(task.age_s),

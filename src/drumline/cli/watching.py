@@ -12,9 +12,8 @@ from urllib.parse import urlsplit
 import typer
 
 from drumline.cli.common import ClusterClient
-from drumline.cli.output import note
+from drumline.cli.output import note, printable
 from drumline.errors import ClusterUnavailableError, Error, InputError
-from drumline.protocol.control_messages import Submit
 from drumline.protocol.notices import Notice, post
 from drumline.protocol.status_messages import GetStatus, JobStatus
 from drumline.rpc.retry import every
@@ -71,22 +70,25 @@ async def await_notices(client: ClusterClient, is_own: Callable[[JobStatus], boo
 
 
 @contextlib.contextmanager
-def telling_if_unreachable(request: Submit) -> Iterator[None]:
-    """The one notice that no leader can post."""
+def telling_failure(
+    url: str, name: str, key: str | None, series: str | None, due_at: float | None
+) -> Iterator[None]:
+    """The notices that no leader can post, since it is out of reach or has no such job."""
     try:
         yield
-    except (ClusterUnavailableError, ConnectionError) as error:
-        if request.notify:
+    except (Error, OSError) as error:
+        if url and not isinstance(error, BrokenPipeError):  # As with `submit | head`, whose job goes on.
+            is_lost = isinstance(error, ClusterUnavailableError | ConnectionError)
             notice = Notice(
-                event="unreachable",
-                text=f"The cluster cannot run {request.key or request.program.script}: {error}",
+                event="unreachable" if is_lost else "refused",
+                text=printable(f"The cluster cannot run {key or name}: {error}"),
                 time=time.time(),
                 job=None,
-                name=request.program.script,
-                key=request.key,
-                series=request.program.series or None,
-                due_at=request.due_at,
+                name=printable(name),
+                key=key,
+                series=series,
+                due_at=due_at,
             )
-            if problem := asyncio.run(post(request.notify, notice)):
+            if problem := asyncio.run(post(url, notice)):
                 note(f"drumline: the notice could not be posted: {problem}")
         raise

@@ -98,9 +98,8 @@ def _outcomes(status: Status) -> Iterator[Metric]:
     yield from _of_fields("job", DUE_METRICS, labels, due)
     failed = ((key_of(job), job.ended_at) for job in status.jobs if job.state == "failed" or job.timed_out)
     yield _family("job_failed_timestamp_seconds", "When it failed or timed out.", labels, failed)
-    yield _last_success(
-        "series", "series", ((j.series, j.ended_at) for j in status.jobs if j.state == "finished")
-    )
+    succeeded = (job for job in status.jobs if job.state == "finished" and not job.exit_code)
+    yield _last_success("series", "series", ((job.series, job.ended_at) for job in succeeded))
     yield _last_success("run", "name", ((g.name, g.ended_at) for g in status.gangs if g.state == "finished"))
 
 

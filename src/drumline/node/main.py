@@ -85,6 +85,7 @@ def run(config: NodeConfig) -> NoReturn:
     linux.end_group_with_this_process()
     allow_many_files()
     os.environ.setdefault("UV_THREADPOOL_SIZE", "1")  # It only resolves names.
+    os.environ.pop("DRUMLINE_NOTIFY", None)  # `submit`'s secret, which every job would inherit.
     try:
         if not (token := os.environ.get("DRUMLINE_TOKEN")):
             raise Error("set $DRUMLINE_TOKEN to the cluster's token")

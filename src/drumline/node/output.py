@@ -9,13 +9,24 @@ READ_BYTES = 2**16
 MAX_LINE_CHARACTERS = 2**16
 MAX_PIPE_BYTES = 2**20
 RETRY_INTERVAL_S = 0.05
+UNFINISHED_WAIT_S, UNFINISHED_CHARACTERS = 0.5, 1000
 
 
 class OutputPipe:
-    """While `congested()`, nothing is read, so the worker waits in its `print` and no line is lost."""
+    """While `congested()`, nothing is read, so the worker waits in its `print` and no line is lost.
 
-    def __init__(self, fd: int, emit: Callable[[list[str]], None], congested: Callable[[], bool]) -> None:
-        self._fd, self._emit, self._congested = fd, emit, congested
+    `glimpse` gets the end of a line that stays unfinished, as a progress bar's does.
+    """
+
+    def __init__(
+        self,
+        fd: int,
+        emit: Callable[[list[str]], None],
+        congested: Callable[[], bool],
+        glimpse: Callable[[str], None] = lambda text: None,
+    ) -> None:
+        self._fd, self._emit, self._congested, self._glimpse = fd, emit, congested, glimpse
+        self._is_glimpse_due = False
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
         self._unfinished = ""
         self._loop = asyncio.get_running_loop()
@@ -32,6 +43,12 @@ class OutputPipe:
         os.close(self._fd)
         if rest := self._unfinished + self._decoder.decode(b"", final=True):
             self._emit([rest])
+        self._unfinished = ""
+
+    def _give_glimpse(self) -> None:
+        self._is_glimpse_due = False
+        if self._unfinished:
+            self._glimpse(self._unfinished[-UNFINISHED_CHARACTERS:])
 
     def _listen(self) -> None:
         self._loop.add_reader(self._fd, self._on_readable)
@@ -56,3 +73,6 @@ class OutputPipe:
             self._unfinished = ""
         if lines:
             self._emit(lines)
+        if self._unfinished and not self._is_glimpse_due:
+            self._is_glimpse_due = True
+            self._loop.call_later(UNFINISHED_WAIT_S, self._give_glimpse)

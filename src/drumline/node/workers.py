@@ -75,8 +75,12 @@ class _WorkerProcess:
     def open_output(self, stream: Stream, cleanup: contextlib.ExitStack) -> int:
         """Return the end that the worker writes."""
         ours, theirs = os.pipe()
-        cleanup.callback(OutputPipe(ours, partial(self._emit, stream), self._congested).close)
+        pipe = OutputPipe(ours, partial(self._emit, stream), self._congested, partial(self._glimpse, stream))
+        cleanup.callback(pipe.close)
         return theirs
+
+    def _glimpse(self, stream: Stream, unfinished: str) -> None:
+        self.listener.notify(WorkerOutput(self.lease.id, stream, [], 0, unfinished))
 
     def _emit(self, stream: Stream, lines: list[str]) -> None:
         output = WorkerOutput(self.lease.id, stream, lines, self._lines_sent)

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from drumline.protocol.job_log_messages import LogOrder, LogOutcome
 from drumline.protocol.metric_history import MetricHistory
-from drumline.protocol.types import Artifact, NodeInfo
+from drumline.protocol.types import Artifact, NodeInfo, Params
 from drumline.rpc.frames import Request
 
 UNCLAIMED = "unclaimed"  # The id of a backup that has copies, but neither an id nor a claim.
@@ -45,7 +45,7 @@ class BackupListing(Struct, frozen=True):
 
 
 class RunDescription(Struct, frozen=True):
-    """What a new cluster needs to know of a run. It is stored, and has no text but the name and terms."""
+    """What a new cluster needs of a run. It is stored, and has no text but name, terms and params."""
 
     id: str
     name: str
@@ -61,6 +61,7 @@ class RunDescription(Struct, frozen=True):
     ranked_at: float = 0  # Release 0.4.0 ordered a name's runs by their ids.
     ended_at: float | None = None  # 0.6.0 kept none.
     key: str = ""  # The digest of its job's key, if that was unfinished.
+    params: Params = {}
 
 
 class RunHistory(Struct, frozen=True):

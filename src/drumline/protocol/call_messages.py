@@ -54,6 +54,7 @@ class NoteCall(Request[None], id=201):
     pins: bool | None = None  # Whether, from now on, the attempt does what no later one could take over.
     exit_means: ExitMeaning | None = None
     step: str = ""  # That it is about, for the job's timeline.
+    runs_code: bool | None = None  # Likewise: whether the user's code begins with it, or has ended.
 
 
 class ListCalls(Request[list[LoggedCall]], id=202):

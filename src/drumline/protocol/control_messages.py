@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from drumline.errors import ClusterUnavailableError, Error, ResumeError
 from drumline.protocol.needs import Need
-from drumline.protocol.types import Artifact, Caller, Lease, Libraries, NodeInfo, Program
+from drumline.protocol.types import Artifact, Caller, Lease, Libraries, NodeInfo, Params, Program
 from drumline.rpc.frames import Request
 
 
@@ -327,6 +327,7 @@ class OpenRun(Request[Run], id=115):
     parent: str | None = None  # The submitted job whose child process asks.
     memory: int = 0  # For each worker.
     is_group: bool = False  # From `reserve`. It holds actors, and ends with the program's attempt.
+    params: Params = {}
 
 
 class Placement(Struct, frozen=True):

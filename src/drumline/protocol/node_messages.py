@@ -128,6 +128,12 @@ class WorkerOutput(Request[None], id=510):
     stream: Literal["stdout", "stderr"]
     lines: list[str]
     lines_before: int  # In both streams.
+    unfinished: str = ""  # Sent with no lines. It comes again once it is a line.
+
+
+def as_shown(line: str) -> str:
+    """On a terminal, where a progress bar writes over itself."""
+    return line.rstrip("\r").rpartition("\r")[2]
 
 
 # With "aborted", its gang's generation ended, and the detail says why.

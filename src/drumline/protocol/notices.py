@@ -12,7 +12,7 @@ from msgspec import Struct, field
 
 POST_TIMEOUT_S = 20
 
-NoticeKind = Literal["late", "overdue", "finished", "failed", "cancelled", "unreachable"]
+NoticeKind = Literal["late", "overdue", "finished", "failed", "cancelled", "unreachable", "refused"]
 
 
 class Notice(Struct, kw_only=True):

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.timeline import SessionTimeline, Timeline
-from drumline.protocol.types import Caller
+from drumline.protocol.types import Caller, Params
 from drumline.rpc.frames import Request
 
 GangState = Literal["queued", "reserving", "running", "finished", "failed", "cancelled"]
@@ -20,6 +20,7 @@ class RunningTask(Struct):
     lease: str
     age_s: float
     output: str  # The last lines that its executor has printed since it began.
+    is_extra: bool = False  # An older attempt is slow and still runs. The first to end counts.
 
 
 class StageProgress(Struct):
@@ -111,6 +112,7 @@ class Progress(Struct):
     stages: list[StageProgress] = []
     gangs: list[GangProgress] = []
     measured: SessionTimeline | None = None
+    slow_calls: list[StageProgress] = []  # Of remote functions. Each is shown as a stage with no total.
 
 
 class ReportProgress(Request[None], id=401):
@@ -181,6 +183,7 @@ class JobStatus(Struct):
     projected_at: float | None = None  # While it runs, if it is due and anything is known of its pace.
     is_late: bool = False  # It has ended after it was due, or is going to.
     unsent_notices: int = 0
+    silent_s: float | None = None  # Since its program last reported, if that is unusually long.
 
 
 class GangStatus(Struct):
@@ -210,6 +213,8 @@ class GangStatus(Struct):
     is_deleted: bool = False
     ranked_at: float = 0  # Of a name's runs, the newest has the highest.
     saving_step: int | None = None  # Of a checkpoint that is recorded, and not yet confirmed.
+    is_group: bool = False  # From `reserve`.
+    params: Params = {}  # Only in a whole status.
     # The rest are set only while it runs.
     stall: str | None = None  # The ranks that seem to hang.
     rows_per_s: float | None = None
@@ -281,3 +286,9 @@ class JobTimeline(Struct):
 
 class GetTimeline(Request[JobTimeline], id=407):
     job: str  # Its id, or else its key.
+
+
+class GetWait(Request[str | None], id=408):
+    """What a run's gang waits for, if it is queued."""
+
+    run: str

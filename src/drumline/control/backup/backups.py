@@ -463,6 +463,7 @@ class Backups:
             ranked_at=record.ranked_at,
             ended_at=record.ended_at,
             key=self._open_key(record),
+            params=record.params,
             copied_at=self._state.events.wall_clock(),
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
@@ -487,7 +488,7 @@ def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:
         record.state, record.error = "failed", f"{kind}, on the cluster that wrote the backup"
     record.generations, record.processor = run.generations, run.processor
     record.started_at, record.ended_at = run.started_at, run.ended_at
-    record.ranked_at = run.ranked_at
+    record.ranked_at, record.params = run.ranked_at, run.params
     record.restored = Restored(
         copy.folder, run.copied_at, was_running=not copy.version.has_ended, key=run.key
     )

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 
 from drumline.control.jobs.jobs import Jobs
 from drumline.control.machine.outbox import Outbox
-from drumline.control.machine.schema import CallRecord
+from drumline.control.machine.schema import CallRecord, JobRecord
 from drumline.control.runs.runs import Runs
 from drumline.protocol.call_messages import LISTED_BYTES, ListCalls, LoggedCall, NoteCall
 
@@ -13,7 +13,7 @@ class CallNotes:
     def __init__(self, outbox: Outbox, jobs: Jobs, runs: Runs, records: list[CallRecord]) -> None:
         self._outbox, self._jobs, self._runs = outbox, jobs, runs
         self.on_note: Callable[[], None] = lambda: None
-        self.on_step: Callable[[str, str], None] = lambda job, step: None
+        self.on_step: Callable[[JobRecord, str, bool], None] = lambda job, step, runs_code: None
         self._by_job: dict[str, dict[int, CallRecord]] = {}
         for record in records:
             self._by_job.setdefault(record.job, {})[record.index] = record
@@ -28,8 +28,8 @@ class CallNotes:
             self._outbox.save(job)
         self._keep(job.id, request.index, request.note)
         self.on_note()
-        if request.step:
-            self.on_step(job.id, request.step)
+        if request.runs_code is not None:
+            self.on_step(job, request.step, request.runs_code)
 
     def _keep(self, job: str, index: int, note: bytes) -> None:
         record = CallRecord(f"{job}-{index}", job, index, note)

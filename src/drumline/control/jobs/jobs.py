@@ -368,6 +368,9 @@ class Jobs:
                 how = "did not report to the controller" if is_unseen else "ended or lost its connection"
                 if is_unseen and silent_since and (job.record.started_at or 0) <= silent_since:
                     job.record.last_heard_at = silent_since
+                elif not is_unseen:
+                    gone_s = self._outbox.now - job.waiting_since
+                    job.record.last_heard_at = self._events.wall_clock() - gone_s
                 self.end(job, "failed", f"its program {how}")
             elif job.record.deadline is not None and self._events.wall_clock() >= job.record.deadline:
                 job.record.timed_out = True

@@ -1,8 +1,11 @@
 """Keeps the jobs of a series in order: none goes past a key that has neither finished nor been abandoned."""
 
+from collections.abc import Callable
+
 from drumline.control.jobs.jobs import Jobs
 from drumline.control.jobs.keys import Keys
 from drumline.control.machine.effects import RequestId
+from drumline.control.machine.schema import JobRecord
 from drumline.errors import Error
 from drumline.protocol.call_messages import SeriesStuckError
 from drumline.protocol.control_messages import Submit
@@ -13,6 +16,7 @@ class Series:
 
     def __init__(self, jobs: Jobs, keys: Keys) -> None:
         self._jobs, self._keys = jobs, keys
+        self.on_stuck: Callable[[JobRecord, Submit], None] = lambda record, request: None  # At a retry.
 
     def submit(self, call: RequestId, request: Submit) -> None:
         self.check(request)
@@ -27,6 +31,8 @@ class Series:
         if stuck and (not own or own.record.has_open_key):
             if not own:  # Or a later night could be submitted again first, and overtake it.
                 self._jobs.keep_place(request, ahead)
+            else:
+                self.on_stuck(own.record, request)
             raise SeriesStuckError.behind(request.program.series, stuck)
         self._jobs.submit(call, request)
 

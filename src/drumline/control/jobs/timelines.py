@@ -1,5 +1,6 @@
 """Each job's timeline: what its sessions have measured, and between them what its events say."""
 
+import math
 from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ TURNS = {
     *(f"job {each}" for each in ("started", "retried", "finished", "failed", "cancelled", "ended")),
     *("driver started", "driver lost", "driver moved", "step started"),
 }
-_UNCONNECTED = "starting, ending or not connected"
+_PROCESSES = "the program's processes"
 
 
 class Timelines:
@@ -45,14 +46,16 @@ class Timelines:
         began_s = self._age_s(job) - session.timeline.seconds
         if not record.session or record.session.id != session.id:
             _close_session(record)
-            self._fill(record, began_s, "code", "", _UNCONNECTED)
+            self._fill_process(record, began_s)
         record.session = session
         if self._outbox.now - self._stored_at.setdefault(job.id, self._outbox.now) > STORE_INTERVAL_S:
             self._store(record)
 
-    def note_step(self, job: str, step: str) -> None:
-        if (record := self._records.get(job)) and record.step != step[:MAX_TEXT_LENGTH]:
-            record.step = step[:MAX_TEXT_LENGTH]
+    def note_step(self, job: JobRecord, step: str, runs_code: bool) -> None:
+        if record := self._records.get(job.id):
+            now_s = self._age_s(job)
+            record.step, record.code_from_s = step[:MAX_TEXT_LENGTH], min(record.code_from_s, now_s)
+            record.code_until_s = math.inf if runs_code else now_s
             self._store(record)
 
     def note_event(self, job: JobRecord, kind: str, text: str) -> None:
@@ -70,9 +73,10 @@ class Timelines:
         elif kind == "job failed" and not job.program and not job.traceback:
             self._fill(record, now_s, "fault", text, "until that was noticed")
         elif (job.state != "running" and record.is_placed) or kind == "step started":
-            self._fill(record, now_s, "code", "", _UNCONNECTED)
+            self._fill_process(record, now_s)
         elif kind in ("driver started", "job failed", "job cancelled"):
             self._fill_as_it_stands(record, job, now_s)
+        record.code_from_s, record.code_until_s = math.inf if job.program else 0, math.inf
         record.is_placed = kind in ("driver started", "step started") or not job.program
         record.fault = record.fault if job.state == "running" and not record.is_placed else ""
         self._store(record)
@@ -88,16 +92,21 @@ class Timelines:
 
     def _fill_as_it_stands(self, record: TimelineRecord, job: JobRecord, until_s: float) -> None:
         if record.is_placed:
-            self._fill(record, until_s, "code", "", _UNCONNECTED)
+            self._fill_process(record, until_s)
         elif record.fault:
             self._fill(record, until_s, "fault", record.fault, "until it had another machine")
         else:
             wait = "its turn in its series, and a machine" if job.series else "a machine"
             self._fill(record, until_s, "queue", "", wait)
 
+    def _fill_process(self, record: TimelineRecord, until_s: float) -> None:
+        self._fill(record, min(record.code_from_s, until_s), "set-up", _PROCESSES, "starting, with imports")
+        self._fill(record, min(record.code_until_s, until_s), "code", "", "")
+        self._fill(record, until_s, "set-up", _PROCESSES, "ending")
+
     def _fill(self, record: TimelineRecord, until_s: float, kind: Kind, what: str, part: str) -> None:
         if (seconds := until_s - (from_s := record.closed.seconds)) > SHORTEST_GAP_S:
-            where = _step_of(record) if kind == "code" else ""
+            where = _step_of(record) or "the script" if kind == "code" else ""
             record.closed.add(Activity(kind, where, what, "", {part: seconds}, [(from_s, until_s)]))
             record.closed.seconds = until_s
 

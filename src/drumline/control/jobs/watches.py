@@ -3,14 +3,16 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import cache
 
 from drumline.control.jobs import forecast
 from drumline.control.machine import schema
 from drumline.control.machine.effects import Post, Posted
-from drumline.control.machine.schema import JobRecord, WatchRecord
+from drumline.control.machine.schema import JobRecord, WatchRecord, number_of
 from drumline.control.machine.state import ClusterState
 from drumline.protocol.control_messages import Submit
 from drumline.protocol.notices import Notice, NoticeKind
+from drumline.protocol.timeline import Timeline
 
 REVIEW_INTERVAL_S = 1.0
 # A forecast must stay late for this share of the job's time, so that a slow first step wakes nobody.
@@ -36,17 +38,16 @@ class Watches:
         self.all = {record.id: Watch(record) for record in schema.load(stored, WatchRecord)}
         self._posting: set[str] = set()
         self._reviewed_at = 0.0
-        state.jobs.on_accept = self._accept
+        state.jobs.on_accept, state.series.on_stuck = self._accept, self._watch
         state.events.on_add.append(lambda event: self._tell_end(event.subject))
 
     def review(self) -> None:
         if self._outbox.now - self._reviewed_at < REVIEW_INTERVAL_S:
             return
         self._reviewed_at = self._outbox.now
+        self._project_all()
         for id, watch in list(self.all.items()):
             self._tell_end(id)  # An earlier leader may have stored only the job's end.
-            if (job := self._jobs.running.get(id)) and watch.record.due_at:
-                self._project(watch, job.record, watch.record.due_at)
             self._post(watch)
             if id not in self._jobs.all and not watch.record.unsent:
                 del self.all[id]
@@ -70,18 +71,39 @@ class Watches:
         self._post(watch)
 
     def _accept(self, job: JobRecord, request: Submit) -> None:
+        if job.state == "running":
+            self._watch(job, request)
+
+    def _watch(self, job: JobRecord, request: Submit) -> None:
         """A key keeps its first due time, or a retry after 06:00 would be due the next day."""
-        if job.state == "running" and (request.due_at or request.notify):
-            record = self.all.setdefault(job.id, Watch(WatchRecord(job.id))).record
+        if request.due_at or request.notify:
+            record = (watch := self.all.setdefault(job.id, Watch(WatchRecord(job.id)))).record
+            if request.notify:  # Or a mistyped URL would hold up the notices for the right one.
+                record.unsent, watch.post_after = [(request.notify, each) for _, each in record.unsent], 0
             record.due_at, record.url = record.due_at or request.due_at, request.notify or record.url
             self._outbox.save(record)
 
-    def _project(self, watch: Watch, job: JobRecord, due_at: float) -> None:
+    def _project_all(self) -> None:
+        """A job of a series ends after those before it. Each is forecast once, since a backfill has many."""
+        running = [self._jobs.running[id].record for id in sorted(self._jobs.running, key=number_of)]
+        dues = {id: watch.record.due_at for id, watch in self.all.items()}
+        if not (awaited := {job.series for job in running if dues.get(job.id)}):
+            return
+        succeeded = (job.record for job in self._jobs.all.values() if job.record.exit_code == 0)
+        last = {_kind_of(job): job for job in sorted(succeeded, key=lambda job: job.ended_at or 0)}
+        usual = cache(lambda kind: self._state.timelines.of(last[kind]) if kind in last else None)
+        lefts: dict[str, float] = {}
+        for job in (job for job in running if job.series in awaited):
+            lefts.pop("", None)  # Jobs of no series wait for none.
+            if (left_s := self._left_s(job, usual(_kind_of(job)))) is not None:
+                lefts[job.series] = lefts.get(job.series, 0) + left_s
+            if due_at := dues.get(job.id):
+                self._project(self.all[job.id], job, due_at, lefts.get(job.series))
+
+    def _project(self, watch: Watch, job: JobRecord, due_at: float, left_s: float | None) -> None:
         now = self._events.wall_clock()
-        lefts = [self._left_s(each) for each in (*self._jobs.open_in_series(job.series, before=job), job)]
-        known = [left_s for left_s in lefts if left_s is not None]
-        watch.projected_at = now + sum(known) if known else None
-        watch.late_since = (watch.late_since or now) if now + sum(known) > due_at else None
+        watch.projected_at = None if left_s is None else now + left_s
+        watch.late_since = (watch.late_since or now) if now + (left_s or 0) > due_at else None
         steady_s = min(STEADY_SHARE * (due_at - (job.started_at or now)), LONGEST_STEADY_S)
         kind: NoticeKind = "overdue" if now > due_at else "late"
         is_sure = watch.late_since and (kind == "overdue" or now - watch.late_since >= steady_s)
@@ -92,17 +114,12 @@ class Watches:
             self._events.add(f"job {kind}", job.id, f"it {text}")
             self._tell(watch, job, kind, text)
 
-    def _left_s(self, job: JobRecord) -> float | None:
-        """The usual job is the last that finished in its series, or else of its script."""
-        state, others = self._state, (each.record for each in self._jobs.all.values())
-        alike = (r for r in others if r.series == job.series and (job.series or r.name == job.name))
-        finished = (each for each in alike if each.state == "finished" and each.exit_code == 0)
-        usual = max(finished, key=lambda each: each.ended_at or 0, default=None)
+    def _left_s(self, job: JobRecord, usual: Timeline | None) -> float | None:
+        state = self._state
         runs = (gang.record for gang in state.runs.of_job(job.id))
         gangs = [state.archive.progress(run.id) for run in runs if run.state == "open" and not run.is_group]
         work_s = forecast.left_of_work(state.archive.stages(job.id), gangs)
-        usual_timeline = state.timelines.of(usual) if usual else None
-        return forecast.left_of_job(state.timelines.of(job), usual_timeline, work_s)
+        return forecast.left_of_job(state.timelines.of(job), usual, work_s)
 
     def _tell_end(self, id: str) -> None:
         watch, job = self.all.get(id), self._jobs.all.get(id)
@@ -110,6 +127,8 @@ class Watches:
             return
         kind: NoticeKind = "failed" if state == "ended" or job.record.timed_out else state
         text = "was cancelled" if kind == "cancelled" else f"has {kind}"
+        if kind == "finished" and job.record.exit_code:
+            text = f"was stopped by one of its steps, with exit code {job.record.exit_code}"
         watch.projected_at = None
         self._tell(watch, job.record, kind, f"{text}: {job.record.error}" if job.record.error else text)
 
@@ -142,6 +161,11 @@ class Watches:
             self._posting.add(id)
             effect = Post(id, *watch.record.unsent[0])
             outbox.when_durable(lambda: outbox.at_once(effect))
+
+
+def _kind_of(job: JobRecord) -> tuple[str, str]:
+    """A job is expected to go like the last success of its series, or else of its script."""
+    return (job.series, "") if job.series else ("", job.name)
 
 
 def _clock(time: float) -> str:

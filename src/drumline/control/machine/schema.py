@@ -1,5 +1,6 @@
 """The durable records. Each is a small MessagePack pair: the format's version, and its fields."""
 
+import math
 from collections.abc import Mapping
 from typing import ClassVar, Literal, TypeVar
 
@@ -16,7 +17,7 @@ from drumline.protocol.needs import Need
 from drumline.protocol.notices import Notice, NoticeKind
 from drumline.protocol.status_messages import GangProgress, StageProgress
 from drumline.protocol.timeline import SessionTimeline, Timeline
-from drumline.protocol.types import Artifact, Caller, NodeInfo, Program
+from drumline.protocol.types import Artifact, Caller, NodeInfo, Params, Program
 
 FORMAT_VERSION = 1
 
@@ -96,7 +97,7 @@ class JobRecord(Record):
     retried_at: float | None = None
     follows: str = ""  # Who wrote the log in the backup that it was adopted from.
     may_lack_calls: bool = False  # A node has heard of more than the records have.
-    last_heard_at: float | None = None  # If its program ended while no controller led.
+    last_heard_at: float | None = None  # If its program's end was noticed only later.
     is_abandoned: bool = False  # Its series has gone on without it.
     is_pinned: bool = False  # As its attempt's last `NoteCall` said.
     exit_means: ExitMeaning | None = None  # Likewise.
@@ -190,6 +191,7 @@ class RunRecord(Record):
     slots_asked: int = 0  # For each member, before its memory is counted. 0.6.0 noted none.
     is_group: bool = False  # As in `OpenRun`.
     stands: bool = False  # `saved` is unconfirmed, but someone may have it, so it is never withdrawn.
+    params: Params = {}
 
     @property
     def may_be_withdrawn(self) -> bool:
@@ -336,6 +338,8 @@ class TimelineRecord(Record):
     step: str = ""  # The last that has begun.
     is_placed: bool = False
     fault: str = ""  # Why it is not.
+    code_from_s: float = math.inf  # When the user's code ran in the present process.
+    code_until_s: float = math.inf
 
 
 class WatchRecord(Record):

@@ -115,6 +115,7 @@ class ProgramService:
             messages.NextRank: answering(lambda request: runs.next_rank(request.above)),
             messages.RemoveNode: answering(self._remove_node),
             messages.ListNodes: answering(self._list_nodes),
+            status.GetWait: answering(board.wait),
             status.ReportProgress: answering(board.report),
             status.WantSlots: answering(board.demand.note),
             status.GetEvents: answering(lambda request: state.events.after(request.after)),

@@ -22,6 +22,7 @@ from drumline.protocol.status_messages import (
     GetMetrics,
     GetTimeline,
     GetTraceback,
+    GetWait,
     JobStatus,
     JobTimeline,
     MemberStatus,
@@ -60,7 +61,7 @@ class StatusBoard:
             for gang in self._runs.of_job(job.record.id)
         )
         job.standstill.note_report(request.progress, is_training)
-        self._archive.note_stages(request.caller.job, request.progress.stages)
+        self._archive.note_stages(request.caller.job, request.progress.stages + request.progress.slow_calls)
         if request.progress.measured:
             self._timelines.note_session(job.record, request.progress.measured)
         for progress in request.progress.gangs:
@@ -80,6 +81,10 @@ class StatusBoard:
             raise Error(f"there is no job with the id or key {request.job!r}: `drumline jobs` lists them")
         record = job.record
         return JobTimeline(record.id, record.name, record.started_at or 0, self._timelines.of(record))
+
+    def wait(self, request: GetWait) -> str | None:
+        queue = self._allocator.queue
+        return queue.waiting_for(ticket) if (ticket := queue.tickets.get(request.run)) else None
 
     def traceback(self, request: GetTraceback) -> str:
         if job := self._jobs.all.get(request.id):  # Not its last run's error, which it may have handled.
@@ -105,7 +110,7 @@ class StatusBoard:
                 self._job(job, (held_for and held_for(id)) or lacking.get(id))
                 for id, job in self._jobs.all.items()
             ],
-            [self._gang(gang) for id, gang in self._runs.all.items() if id not in old_runs],
+            [self._gang(gang, is_whole) for id, gang in self._runs.all.items() if id not in old_runs],
             slots_wanted=wanted,
             unlisted_nodes=len(old_nodes),
             unlisted_gangs=len(old_runs),
@@ -184,13 +189,14 @@ class StatusBoard:
             restarts=sum(each not in record.clean_ends for each in range(len(record.attempt_nodes) - 1)),
             is_submitted=record.program is not None,
             unsent_notices=len(watch.record.unsent) if watch else 0,
+            silent_s=self._silence_s(job) or None,
             due_at=due_at,
             projected_at=projected_at,
             is_late=bool(due_at and max(projected_at or 0, record.ended_at or self._wall_clock()) > due_at),
         )
 
     def _waiting_for(self, job: Job) -> str | None:
-        record, queue = job.record, self._allocator.queue
+        record = job.record
         if ahead := self._jobs.open_in_series(record.series, before=record):
             return f"job {ahead[-1].id}, which comes before it in the series {record.series}"
         if silent := self._membership.splits.may_be_at_work:
@@ -203,14 +209,15 @@ class StatusBoard:
         if silence_s := self._silence_s(job):
             return f"its program, which has not reported for {silence_s:.0f} s"
         for gang in self._runs.of_job(record.id):
-            if ticket := queue.tickets.get(gang.record.id):
-                return queue.waiting_for(ticket)
+            if wait := self.wait(GetWait(gang.record.id)):
+                return wait
         wait = self._allocator.pools.waiting_for(record.id) or job.waiting_for
         return ", and for ".join(filter(None, [wait, job.standstill.cause(self._outbox.now)])) or None
 
     def _silence_s(self, job: Job) -> float:
         """0 while its reports are current, or it has no program that would send any."""
-        if job.driver is None or job.reported_at is None:
+        is_expected = job.driver is not None or (job.record.state == "running" and not job.record.program)
+        if not is_expected or job.reported_at is None:
             return 0
         return age_s if (age_s := self._outbox.now - job.reported_at) > OLD_REPORT_S else 0
 
@@ -221,7 +228,7 @@ class StatusBoard:
             return max(min(run.ended_at, last_heard_at), run.started_at or 0)
         return run.ended_at
 
-    def _gang(self, gang: GangRun) -> GangStatus:
+    def _gang(self, gang: GangRun, is_whole: bool) -> GangStatus:
         record, queue = gang.record, self._allocator.queue
         generation, ticket = max(record.current, 0), queue.tickets.get(record.id)
         progress = self._archive.progress(record.id)
@@ -264,6 +271,8 @@ class StatusBoard:
             is_from_backup=self.is_in_backup(record),
             is_deleted=record.deleted,
             ranked_at=record.ranked_at,
+            is_group=record.is_group,
+            params=record.params if is_whole else {},
             slots_needed=ticket.slots if ticket else record.size * record.slots_per_worker,
             slots_held=queue.reserved_slots(ticket) if ticket else gang.slots,
             members=members,

@@ -131,12 +131,15 @@ class Archive:
         if not (run := self._runs.get(id)):
             return
         run.stored_at, run.has_ended = self._outbox.now, has_ended
-        shown = run.progress.metrics if has_ended else {}  # The history may be ahead of its step.
+        latest = run.metrics.latest()
+        if has_ended:  # The history may be ahead of the last report.
+            step = max([run.progress.step, *(run.metrics.series[name].steps[-1] for name in latest)])
+            run.progress = replace(run.progress, step=step, metrics=run.progress.metrics | latest)
         brief = replace(
             run.progress,
             members=run.progress.members[:MEMBERS_KEPT] if has_ended else [],
             nodes=run.progress.nodes[:NODES_KEPT] if has_ended else [],
-            metrics={name: shown.get(name, value) for name, value in run.metrics.latest().items()},
+            metrics=latest,
             name=None,
         )
         self._outbox.save(ProgressRecord(id, brief, has_ended, self._wall_clock()))

@@ -137,8 +137,9 @@ class Runs:
                 gang.record.slots_per_worker, gang.record.memory = self._need_of(request)
                 self._outbox.save(gang.record)
                 self._generations.leave_queue(gang.record.id, FencedError("its memory has changed"))
-            if not gang.record.saved and gang.record.terms != request.terms:
-                gang.record.terms = request.terms
+            given = request.terms, request.params
+            if not gang.record.saved and (gang.record.terms, gang.record.params) != given:
+                gang.record.terms, gang.record.params = given
                 self._outbox.save(gang.record)
             return gang
         resumed = self.check_new(request)
@@ -151,7 +152,7 @@ class Runs:
         self._rank(record)
         gang = self.all[record.id] = self._by_job.setdefault(job, {})[request.index] = GangRun(record)
         record.parent = request.parent
-        record.is_group = request.is_group
+        record.is_group, record.params = request.is_group, request.params
         if request.opener:
             record.opener = request.opener
             self._of_workers.append(gang)

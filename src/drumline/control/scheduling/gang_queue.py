@@ -18,6 +18,7 @@ from drumline.protocol.control_messages import NODE_RETURN_S, AdmitGang
 from drumline.protocol.needs import Need, megabytes
 from drumline.protocol.types import NodeInfo
 
+HOLDERS_NAMED = 3
 GANG_GRACE_S = 1.0  # For batch work in a gang's way.
 ANSWER_WAIT_S = 5.0  # For a chosen node's sign of life. These two bound how long a reservation lasts.
 OVERTAKING_S = 15.0  # Smaller gangs may pass one that does not fit, until it has waited this long.
@@ -155,7 +156,10 @@ class GangQueue:
         ):
             return f"{needed}; jobs of higher priority have {higher} of the {free} that gangs have not"
         if ticket.slots > free:
-            return f"{needed}; {free} are available"
+            holders = self._table.holders
+            held = [f"{slots} by {who}" for who, slots in holders.most_common(HOLDERS_NAMED) if slots]
+            held += ["more by others"] * (len(holders) > HOLDERS_NAMED)
+            return f"{needed}; {free} are available" + (f" (held: {', '.join(held)})" if held else "")
         room = ticket.in_reach(self.room(1))
         if ticket.keeps_processor and not all(self._is_of_its_kind(ticket, node) for node, _ in room):
             return f"{needed}, on the kind of processor that the run has had"

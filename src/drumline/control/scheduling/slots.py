@@ -1,7 +1,7 @@
 """The slot table: which leases each node has, and how much room is left on it."""
 
 import itertools
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -58,6 +58,7 @@ class SlotTable:
         self.machines: OrderedDict[str, Machine] = OrderedDict()  # The least recently given a lease first.
         self.leases: dict[str, HeldLease] = {}
         self.firm = 0  # Over all machines that are not draining.
+        self.holders = Counter[str]()  # The slots that batch work cannot give back, by who has them.
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
         self.to_ask: set[str] = set()  # Those among them that must answer.
         self.version = 0  # Of the last orders that were sent.
@@ -134,6 +135,11 @@ class SlotTable:
     def _count(self, held: HeldLease, slots: int) -> None:
         self.take(held.machine, slots, firm=held.lease.kind != "batch")
         self.outdated[held.lease.node] = None
+        if (lease := held.lease).kind != "batch":
+            who = f"{f'run {lease.pool}' if lease.kind == 'gang' else 'actors'} of job {lease.caller.job}"
+            self.holders[who] += slots
+            if not self.holders[who]:
+                del self.holders[who]
 
     def _file(self, machine: Machine) -> None:
         self._by_free.setdefault(machine.free, OrderedDict())[machine.info.id] = machine

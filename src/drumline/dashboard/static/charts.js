@@ -19,7 +19,9 @@ export const runLegend = (titles) => titles.map((title, index) => html("span", {
 
 // A value that is not finite comes as text, such as "nan".
 const isFinite = ([, value]) => typeof value === "number";
-const valueText = ([, value]) => (typeof value === "number" ? short(value, 4) : value.replace("nan", "NaN"));
+export const reported = (value) =>
+  (Number.isSafeInteger(value) ? count(value) : `${Number(short(value, 4)) === value ? "" : "≈"}${short(value, 4)}`);
+const valueText = ([, value]) => (typeof value === "number" ? reported(value) : value.replace("nan", "NaN"));
 
 // One curve for each run. A value that is not finite breaks the curve, and gets a red mark above it.
 export function plot(name, curves, width) {
@@ -151,10 +153,10 @@ export function nodeMap(nodes, width) {
   const side = nodes.length > 100 ? 10 : 20;
   const across = Math.max(1, Math.floor(width / side));
   const squares = nodes.map((node, index) => svg("rect", {
-    class: node.state === "dead" ? "red" : node.draining ? "purple" : node.spilled_bytes ? "amber" : "blue",
-    opacity: node.state === "dead" || node.draining ? 1 : 0.2 + (0.8 * node.store_bytes) / node.store_capacity,
+    class: node.state === "dead" ? "red" : node.draining ? "purple" : node.trouble || node.spilled_bytes ? "amber" : "blue",
+    opacity: node.state === "dead" || node.draining || node.trouble ? 1 : 0.2 + (0.8 * node.store_bytes) / node.store_capacity,
     x: (index % across) * side, y: Math.floor(index / across) * side, width: side - 2, height: side - 2, rx: 2,
   }, hint(`${node.id}: ${bytes(node.store_bytes)} in memory, ${bytes(node.spilled_bytes)} spilled`)));
   return html("div", {}, canvas(width, Math.ceil(nodes.length / across) * side, squares),
-    legend([["blue", "store use"], ["amber", "spilling"], ["purple", "draining"], ["red", "dead"]]));
+    legend([["blue", "store use"], ["amber", "spilling or passed over"], ["purple", "draining"], ["red", "dead"]]));
 }

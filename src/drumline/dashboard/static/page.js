@@ -1,10 +1,11 @@
-import { nodeMap, ownOf, phasesOf, plot, rankTimes, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
-import { byId, bytes, count, date, duration, html, ms, short, show, table } from "./elements.js";
+import { nodeMap, ownOf, phasesOf, plot, rankTimes, reported, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
+import { byId, bytes, count, date, duration, html, ms, show, table } from "./elements.js";
 import { showReport } from "./report.js";
 
 const REFRESH_MS = 1000;
 const ANSWER_WAIT_MS = 2000;
 const LOG_WAIT_MS = 15000;
+const LOG_PAUSE_FACTOR = 10; // A running job's log is read for at most a tenth of the time.
 const PAGE_ROWS = 50;
 const MAX_COMPARED = 5;
 const LEAST_PLOT_WIDTH = 380;
@@ -20,23 +21,22 @@ const since = (time, item) => duration((item.ended_at ?? serverTime) - time);
 const took = (item) => isOver(item) && !item.ended_at ? null : item.started_at && since(item.started_at, item) + (item.retried_at ? ` (last try ${since(item.retried_at, item)})` : "");
 // The lowest comes first.
 const NODE_ORDERS = {
-  trouble: (node) => (node.state === "dead" ? 0 : node.draining ? 1 : node.spilled_bytes ? 2 : 3),
+  trouble: (node) => (node.state === "dead" ? 0 : node.trouble ? 1 : node.draining ? 2 : node.spilled_bytes ? 3 : 4),
   store: (node) => -(node.store_bytes + node.spilled_bytes) / node.store_capacity,
   disk: (node) => node.free_disk_bytes ?? Number.MAX_VALUE,
   workers: (node) => -(node.worker_memory_bytes ?? -1),
   memory: (node) => node.spare_memory_bytes ?? Number.MAX_VALUE,
 };
 const epochOf = (gang) => (gang.epochs ? `${count(Math.min(gang.epoch + 1, gang.epochs))} of ${count(gang.epochs)}` : null);
-function reported(value) {
-  if (Number.isSafeInteger(value)) return count(value);
-  return `${Number(short(value, 4)) === value ? "" : "≈"}${short(value, 4)}`;
-}
 const dueOf = (job) => (job.due_at ? html("span", { class: `prose ${job.is_late ? "red" : ""}` }, job.is_late ? "Late: " : "",
   date(job.due_at), job.projected_at ? `, should end at ${date(job.projected_at)}` : "") : "");
+const nodeState = (node) => (node.state === "alive" && node.trouble
+  ? [html("span", { class: "state amber" }, "passed over"), html("div", { class: "prose" }, node.trouble)]
+  : state(node.draining ? "draining" : node.state));
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
-let failure = {}; // The failed job or run that is shown, with its traceback and log once they have come.
+let failure = {}; // The job or failed run that is shown, with its traceback and log once they have come.
 let newestRefresh = 0;
 let updatedAt = null;
 let serverTime = Date.now() / 1000; // As of the last status. The browser's clock may be wrong.
@@ -95,7 +95,7 @@ function showGangs(gangs, shown) {
 
 function showJobs(jobs, shown) {
   showTable("jobs", ["Job", "State", "Started", "Took", "Due", "Why"], jobs, (job) => [
-    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.state), date(job.started_at), took(job), dueOf(job),
+    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.silent_s ? "silent" : job.state), date(job.started_at), took(job), dueOf(job),
     prose(job.waiting_for ? `waits for ${job.waiting_for}` : job.error),
   ], "No job has run yet.");
 }
@@ -166,42 +166,48 @@ function stepTable(gang, span, when) {
     table(["Where", "Rows", "Own work", "Exchange", "Step"], rows));
 }
 
-// A traceback and log are fetched once for each attempt, since only a retry can fail again.
+// They are fetched once for each attempt and state, and a running job's log again and again.
 function showFailure(gang, job) {
-  const isCutShort = ["failed", "cancelled"].includes(job?.state);
-  const id = gang?.state === "failed" && (chosen().has("run") || !job) ? gang.run : isCutShort && job.id;
-  const isCancelled = id === job?.id && job?.state === "cancelled";
-  const hasLog = isCutShort && job.attempt_nodes.length > 0;
+  const isOfRun = gang?.state === "failed" && (chosen().has("run") || !job);
+  const id = isOfRun ? gang.run : job?.id;
+  const hasTraceback = isOfRun || ["failed", "cancelled"].includes(job?.state);
+  const isCancelled = !isOfRun && job?.state === "cancelled";
+  const hasLog = job?.attempt_nodes.length > 0;
   byId("failure").hidden = !id;
   if (!id) return;
-  if (failure.id !== id || failure.hasLog !== hasLog || failure.attempt !== job?.attempt) {
-    const details = (failure = { id, hasLog, attempt: job?.attempt, scrolled: new Set(isCancelled ? ["traceback"] : []) });
-    const load = (part, path) => get(path, LOG_WAIT_MS)
-      .then((text) => {
-        details[part] = text;
-        if (part === "log" || !isCancelled) details.scrolled.delete(part);
-      }, (error) => {
+  const key = [id, hasLog, job?.attempt, job?.state].join();
+  if (failure.key !== key) {
+    const details = (failure = { key, id, log: failure.id === id ? failure.log : undefined });
+    const load = async (part, path, isGrowing) => {
+      const began = performance.now();
+      try {
+        details[part] = await get(path, LOG_WAIT_MS);
+        if (!isGrowing) return;
+      } catch (error) {
         details[part] = `It could not be read yet: ${error.message}`;
-        setTimeout(() => failure === details && load(part, path), REFRESH_MS);
-      });
-    load("traceback", `tracebacks/${id}`);
-    if (hasLog) load("log", `jobs/${job.id}/log`);
+      }
+      setTimeout(() => failure === details && load(part, path, isGrowing),
+        Math.min(Math.max(REFRESH_MS, LOG_PAUSE_FACTOR * (performance.now() - began)), 2 * LOG_WAIT_MS));
+    };
+    if (hasTraceback) load("traceback", `tracebacks/${id}`);
+    if (hasLog) load("log", `jobs/${job.id}/log`, !isOver(job));
   }
-  const block = (part, heading) => [html("h3", {}, heading), html("pre", { id: part, tabindex: 0 }, failure[part] ?? "Loading…")];
+  // The cause is at the end of both, so each follows its end unless the reader has scrolled away.
+  const isAtEnd = (pre) => !pre || pre.scrollHeight - pre.clientHeight - pre.scrollTop < 2;
+  const following = (isCancelled ? ["log"] : ["traceback", "log"]).filter((part) => isAtEnd(byId(part)));
+  const block = (part, heading) => [html("h3", { "data-key": part }, heading),
+    html("pre", { id: part, tabindex: 0, "data-key": `${part} ${id}` }, failure[part] ?? "Loading…")];
   const title = isCancelled ? `Where ${id} stood ${job.timed_out ? "at its timeout" : "when it was cancelled"}` : `Why ${id} failed`;
-  show("failure", html("h2", {}, title),
-    failure.traceback === "" ? html("p", { class: "prose" }, job?.error) : block("traceback", isCancelled ? "What it was doing" : "Traceback"),
-    hasLog ? block("log", `The end of ${job.id}'s log`) : html("p", { class: "faint" }, "A log is shown here once a submitted job has failed."));
-  // The cause is at the end of both. From then on, the scrolling is the reader's.
-  for (const part of ["traceback", "log"].filter((each) => failure[each] && !failure.scrolled.has(each))) {
-    byId(part).scrollTop = byId(part).scrollHeight;
-    failure.scrolled.add(part);
-  }
+  show("failure", html("h2", {}, hasTraceback ? title : `Output of ${id}`),
+    !hasTraceback ? [] : failure.traceback === "" ? html("p", { class: "prose" }, job?.error)
+      : block("traceback", isCancelled ? "What it was doing" : "Traceback"),
+    hasLog ? block("log", `The end of ${job.id}'s log`) : html("p", { class: "faint" }, "Only a submitted job that has started has a log."));
+  for (const pre of following.map(byId).filter(Boolean)) pre.scrollTop = pre.scrollHeight;
 }
 
 function showStages(job) {
   const rows = (job?.stages ?? []).map((stage, index) => [
-    index, prose(stage.name), meter(stage.done, stage.tasks,
+    index, prose(stage.name), !stage.tasks ? "" : meter(stage.done, stage.tasks,
       `${stage.ended && stage.done < stage.tasks ? "ended after " : ""}${count(stage.done)} of ${count(stage.tasks)}`),
     count(stage.rows), count(stage.redone_tasks), isOver(job) ? "" : count(stage.running), duration(stage.seconds), prose(stage.line),
   ]);
@@ -212,10 +218,13 @@ function showStages(job) {
 function showTasks(job) {
   const tasks = (job?.stages ?? []).flatMap((stage) => stage.oldest.map((task) => ({ ...task, stage: stage.name })));
   const rows = tasks.sort((a, b) => b.age_s - a.age_s).map(({ tasks: [first, ...more], ...task }) => [
-    task.lease, prose(task.stage), `${first}${more.length ? ` and ${more.length} more` : ""}`, task.node, task.pid,
+    task.lease, prose(task.stage),
+    [`${first}${more.length ? ` and ${more.length} more` : ""}`, prose(task.is_extra && " (an extra attempt, since an older one is slow)")],
+    task.node, task.pid,
     duration(task.age_s), task.output && html("span", { class: "prose output" }, task.output),
   ]);
-  show("tasks-title", rows.length ? `The oldest tasks that ${isOver(job) ? "were running at its end" : "are running"}` : []);
+  const when = job?.silent_s ? `were running when its program last reported, ${duration(job.silent_s)} ago` : "are running";
+  show("tasks-title", rows.length ? `The oldest tasks that ${isOver(job) ? "were running at its end" : when}` : []);
   show("tasks", rows.length ? table(["Stage", "Task", "Node", "Pid", "Age", "Last output"], rows) : []);
 }
 
@@ -227,7 +236,7 @@ function showNodes(nodes) {
   show("node-map", nodeMap(nodes, byId("node-map").clientWidth));
   const headings = ["Node", "State", "Slots", "Store", "Spilled", "Free disk", "Workers' memory", "Free memory"];
   showTable("nodes", headings, matching.sort((a, b) => place(a) - place(b)), (node) => [
-    node.id, node.id, state(node.draining ? "draining" : node.state), `${node.slots_used} of ${node.slots}`,
+    node.id, node.id, nodeState(node), `${node.slots_used} of ${node.slots}`,
     meter(node.store_bytes, node.store_capacity, `${bytes(node.store_bytes)} of ${bytes(node.store_capacity)}`),
     bytes(node.spilled_bytes), ...[node.free_disk_bytes, node.worker_memory_bytes, node.spare_memory_bytes].map(measured),
   ], "No node matches.");
@@ -296,11 +305,12 @@ function toggleCompared(run) {
 }
 
 history.replaceState(null, "", `/${location.hash}`); // The cookie has taken over from the token in the link.
-byId("node-filter").addEventListener("input", refresh);
-byId("node-order").addEventListener("input", () => {
-  pages.nodes = byId("nodes").scrollTop = 0;
-  refresh();
-});
+for (const id of ["node-filter", "node-order"]) {
+  byId(id).addEventListener("input", () => {
+    pages.nodes = byId("nodes").scrollTop = 0;
+    refresh();
+  });
+}
 byId("against").addEventListener("input", ({ target }) => {
   const address = chosen();
   address.set("against", target.value);

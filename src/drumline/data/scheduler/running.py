@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from drumline.data.scheduler.stage import Stage
-from drumline.protocol.status_messages import RunningTask, StageProgress
+from drumline.protocol.status_messages import StageProgress
 from drumline.runtime.leases.worker_links import WorkerLink
 from drumline.runtime.session.sampler import Share
 
@@ -35,10 +35,9 @@ def describe(
         oldest += [(progress, call) for call in itertools.islice(calls, SHOWN_PER_STAGE)]
     for progress, call in heapq.nsmallest(SHOWN_PER_JOB, oldest, key=lambda each: each[1].began_at):
         if link := link_of(call.executor):
-            output = "\n".join(line for at, line in link.last_lines if at >= call.began_at)
-            progress.oldest.append(
-                RunningTask(call.tasks, link.node.id, link.pid, call.executor, now - call.began_at, output)
-            )
+            task = link.describe(call.tasks, call.began_at, now)
+            task.is_extra = any(call.tasks[0] in older.tasks for older in progress.oldest)
+            progress.oldest.append(task)
 
 
 def shares(stages: Sequence[tuple[Stage, dict[Call, None]]], seconds: float) -> list[Share]:

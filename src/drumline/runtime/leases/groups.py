@@ -14,7 +14,7 @@ from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import AdmitGang, FinishUnchanged, OpenRun, Placement, Run
 from drumline.protocol.growth import wanting_slots
 from drumline.protocol.needs import Need
-from drumline.protocol.status_messages import WANT_REPEAT_S
+from drumline.protocol.status_messages import WANT_REPEAT_S, GetWait
 from drumline.rpc.background import BackgroundTasks
 from drumline.runtime.code.ownership import is_users
 from drumline.runtime.replay.job_log import unlogged_index
@@ -22,6 +22,7 @@ from drumline.runtime.session.loop_thread import LoopThread
 from drumline.runtime.session.session import Session
 from drumline.system.garbage import current_frames
 
+EXPLAIN_S = 2.0
 LOOK_S = 10.0
 
 
@@ -101,6 +102,7 @@ async def admit(
             )
             with session.waiting_for(f"{slots} slots for the gang", "queue"), BackgroundTasks() as tasks:
                 asking = tasks.spawn(session.leader.call(request), is_awaited=True)
+                tasks.spawn(_show_wait(session, run))
                 either = asking, tasks.spawn(changed.wait())
                 while not changed.is_set() and blocks_job == request.blocks_job:
                     await asyncio.wait(either, timeout=LOOK_S, return_when=asyncio.FIRST_COMPLETED)
@@ -109,6 +111,15 @@ async def admit(
                     blocks_job = _is_all_that_runs(session)
     finally:
         session.health.on_change.remove(changed.set)
+
+
+async def _show_wait(session: Session, run: str) -> None:
+    """Only the leader knows who holds the slots."""
+    while True:
+        await asyncio.sleep(EXPLAIN_S)
+        with contextlib.suppress(Error):
+            if wait := await session.leader.call(GetWait(run)):
+                session.progress.waiting_for = wait
 
 
 class Group:

@@ -20,7 +20,9 @@ from drumline.protocol.node_messages import (
     WarmUp,
     WorkerEnded,
     WorkerOutput,
+    as_shown,
 )
+from drumline.protocol.status_messages import RunningTask
 from drumline.protocol.types import PLAIN, Lease, NodeInfo, Preload
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, connect
@@ -54,6 +56,12 @@ class WorkerLink:
         self.is_end_confirmed = False  # By its node.
         self.request, self.pid, self.lines_seen = request, 0, 0
         self.last_lines: list[tuple[float, str]] = []  # Of its output, each with the time when it came.
+        self.unfinished: dict[str, tuple[float, str]] = {}  # Likewise, by stream.
+
+    def describe(self, tasks: list[int], began_at: float, now: float) -> RunningTask:
+        lines = (*self.last_lines, *self.unfinished.values())
+        output = "\n".join(line for at, line in lines if at >= began_at)
+        return RunningTask(tasks, self.node.id, self.pid, self.lease.id, now - began_at, output)
 
     def send(self, message: Define | RunCalls) -> None:
         assert self.connection
@@ -282,6 +290,8 @@ class WorkerLinks:
 
     def _on_output(self, _: Connection, output: WorkerOutput) -> None:
         link = self._links.get(output.lease)
+        if link and output.unfinished:
+            link.unfinished[output.stream] = time.monotonic(), as_shown(output.unfinished)[:KEPT_LINE_LENGTH]
         lost, lines = link.take_output(output) if link else (0, output.lines)
         if output.lease in self.muted or not lines:
             return
@@ -290,8 +300,9 @@ class WorkerLinks:
                 "stderr", f"drumline: a reset connection lost {lost:,} of the lines that a worker printed"
             )
         if link:
-            new = [(time.monotonic(), line[:KEPT_LINE_LENGTH]) for line in lines[-LINES_KEPT:]]
+            new = [(time.monotonic(), as_shown(line)[:KEPT_LINE_LENGTH]) for line in lines[-LINES_KEPT:]]
             link.last_lines = (link.last_lines + new)[-LINES_KEPT:]
+            link.unfinished.pop(output.stream, None)
         mark = f"[{link.label}] " if link and link.label else ""
         self._print(output.stream, "\n".join(mark + line for line in lines))
 

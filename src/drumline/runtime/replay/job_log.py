@@ -22,6 +22,7 @@ from drumline.system.encryption import OLD_TOKEN_VARIABLE, old_tokens
 if TYPE_CHECKING:
     from drumline.runtime.session.session import Session
 
+_RUNS_CODE = {"program": True, "begun": True, "steps": False, "call": False, "returned": False}
 _MARK = b"entry 8\n"  # The notes of earlier releases lack it, and are not read.
 _LABEL = "body of an entry"
 _PART_BYTES = 768 << 10
@@ -74,7 +75,8 @@ class JobLog:
         for index, start in zip(_parts_of(entry), starts, strict=True):
             self._ask(NoteCall(self.caller, index, sealed[start : start + _PART_BYTES]))
         note = _MARK + pickle.dumps(entry[1:])
-        self._ask(NoteCall(self.caller, entry.index, note, pins, exit_means, fields.get("step") or ""))
+        about = fields.get("step") or "", _RUNS_CODE.get(kind)
+        self._ask(NoteCall(self.caller, entry.index, note, pins, exit_means, *about))
         self.entries.append(entry)
         return entry
 

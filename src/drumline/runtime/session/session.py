@@ -204,10 +204,11 @@ class Session(ClusterLink):
         self._server, self.address = serve(gate, self.routes), gate.address
 
     async def _report_progress(self) -> None:
-        assert self._display
+        assert self._display and self.manager
         async for _ in every(REPORT_INTERVAL_S):
             for update in self.before_report:
                 update()
+            self.progress.slow_calls = self.manager.slow_calls()
             self.tell_leader(ReportProgress(self.caller, self.progress), unless_busy=True)
             self._display.refresh()
 
@@ -220,6 +221,7 @@ class Session(ClusterLink):
         self.node_links.close()
         if isinstance(self._job, Caller) and not self._worker and not ended_outside:
             self.sampler.sample()
+            self.progress.slow_calls = []
             self.leader.notify(ReportProgress(self._job, self.progress))
             # A submitted job ends by its driver's exit code, and sends only an error that it dies of.
             if self._owns_job or (error and error is fatal_error()):

@@ -90,6 +90,11 @@ class Dispatcher:
     def worker_of(self, task: TaskRecord) -> str | None:
         return next((lease for lease, each in self._workers.items() if task.call.id in each.running), None)
 
+    def begun_before(self, time: float) -> list[tuple[float, str, TaskRecord]]:
+        """Since when, on which lease, and what. A worker hands back the rest of a batch that is slow."""
+        slow = ((lease, each) for lease, each in self._workers.items() if each.running and each.since < time)
+        return [(each.since, lease, next(iter(each.running.values()))) for lease, each in slow]
+
     def add(self, task: TaskRecord) -> None:
         self._queues[task.call.depth].append(task)
         self._queued += 1

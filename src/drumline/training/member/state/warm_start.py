@@ -4,6 +4,7 @@ An encoder is never replaced, since it shaped this run's rows. A vocabulary must
 and arrays that have a place for each code grow with it.
 """
 
+import contextlib
 import copy
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -44,6 +45,18 @@ def initial_states(names: Iterable[str], tracked: Mapping[str, Any], initial: In
     saved = {name: unpack(initial.tracked[name], initial.blobs) for name in tracked}
     growth = growth_of(tracked, initial, saved)
     return {name: _fitted(tracked[name], saved[name], growth, {}) for name in names}
+
+
+@contextlib.contextmanager
+def refusing_misfit(name: str, run: str) -> Iterator[None]:
+    """Only an object's own `load_state_dict` knows what fits it."""
+    try:
+        yield
+    except (RuntimeError, ValueError, KeyError) as error:
+        raise ResumeError(
+            f"tracked {name!r} cannot load what it was in run {run}, which init_from names. Leave out "
+            f"init_from, or copy the parts that fit from dl.load_checkpoint({run!r}).state. {error}"
+        ) from error
 
 
 def growth_of(
