@@ -6,14 +6,17 @@ import sys
 import time
 from pathlib import Path
 
-from tests.independent import check, check_everyday
+from tests.independent import check, check_everyday, check_writers
 from tests.independent.everyday import TRAINERS, Everyday
 from tests.independent.rig import UNSHARE, Rig, random_faults
 from tests.independent.workload import Workload
+from tests.independent.writers import Writers
 
 
 def judge(record):
-    checker = check_everyday if any(load["name"] == "Everyday" for load in record["load"]) else check
+    checker = {"Workload": check, "Everyday": check_everyday, "Writers": check_writers}[
+        record["load"][0]["name"]
+    ]
     found = check.breaches(record, checker.CHECKS)
     print(checker.summary(record))
     for name in (each.__name__ for each in checker.CHECKS):
@@ -24,6 +27,8 @@ def judge(record):
 
 
 def chosen_load(options, record, shared):
+    if options.writers:
+        return Writers(record, shared)
     return Everyday(record, shared, options.trainers) if options.everyday else Workload(record, shared)
 
 
@@ -36,8 +41,7 @@ def local(options):
     rig = Rig(record.parent, workload, options.seed)
     if options.everyday:
         workload.send_secrets(rig.network.capture)
-    slowdowns = ["slow:longest"] * 4 * options.everyday
-    faults = options.faults or random_faults(options.seed, options.seconds, slowdowns)
+    faults = options.faults or random_faults(options.seed, options.seconds, workload.more_faults)
     workload.run(lambda: rig.inject(faults))
     return judge(check.read(record))
 
@@ -56,6 +60,7 @@ parser = argparse.ArgumentParser(prog="python -m tests.independent")
 loads = argparse.ArgumentParser(add_help=False)
 loads.add_argument("--everyday", action="store_true", help="the load of ordinary programs")
 loads.add_argument("--trainers", nargs="+", choices=TRAINERS, default=TRAINERS, help="of that load")
+loads.add_argument("--writers", action="store_true", help="the load of steps, Delta writes and kept rows")
 commands = parser.add_subparsers(required=True)
 
 command = commands.add_parser(

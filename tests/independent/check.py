@@ -310,9 +310,8 @@ def actors_in_order(record):
 
 def lost_tops(record):
     """A job may give up only if a fault reached its program's machine before any of its steps began."""
-    begun = {entry["job"] for entry in record["step began"]}
     for lost in record["lost at its top"]:
-        if lost["job"] in begun:
+        if any(e["job"] == lost["job"] and e["time"] < lost["until"] for e in record["step began"]):
             yield f"{lost['job']} gave up as if it had no steps, after one had begun"
         since = lost["since"] - LONGEST_HARM_S
         if not any(was_harmed(record, node, since, lost["until"]) for node in lost["nodes"]):

@@ -22,6 +22,7 @@ SWEEP_PARTS = ["days", "warm start", "in place", "regions", "recent", "sweep"]
 
 class Everyday(Workload):
     slots = 3
+    more_faults = ("slow:longest",) * 4
 
     def __init__(self, record, shared=None, trainers=TRAINERS):
         super().__init__(record, shared)

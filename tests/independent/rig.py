@@ -9,9 +9,12 @@ import random
 import secrets
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from pathlib import Path
+
+from cryptography.exceptions import InvalidTag
 
 from tests.independent.program import note
 from tests.independent.workload import DRUMLINE, PATIENCE
@@ -41,7 +44,11 @@ class Machine:
                 with open(f"{self.disk}.{role}.log", "a") as log:
                     words = [*self.namespace.prefix, *DRUMLINE, role, "--dir", self.disk, *options]
                     self.daemons[role] = subprocess.Popen(
-                        words, stdout=log, stderr=log, start_new_session=True
+                        words,
+                        stdout=log,
+                        stderr=log,
+                        start_new_session=True,
+                        env=os.environ | {"MACHINE": self.name},
                     )
 
     def signal(self, number):
@@ -76,8 +83,11 @@ class Machine:
     def artifacts(self):
         """The run and step of each whole checkpoint on this disk, by docs/internals/formats-node.md."""
         for path in self.disk.glob("node/vault/*.bundle"):
-            with path.open("rb") as file:
-                manifest = sealed.read_manifest(file, token := os.environb[b"DRUMLINE_TOKEN"])
+            try:
+                with path.open("rb") as file:
+                    manifest = sealed.read_manifest(file, token := os.environb[b"DRUMLINE_TOKEN"])
+            except (InvalidTag, ValueError, struct.error):
+                continue  # A node keeps a copy that an earlier fault has damaged.
             large = [part for part, size in manifest["sizes"].items() if size >= 256 * 1024]
             if all(path.with_name(sealed.part_name(part, token)).exists() for part in large):
                 yield manifest["bundle"]["owner"], manifest["bundle"]["step"]
@@ -89,6 +99,7 @@ class Rig:
         self.network = Network(CLIENT + 1)
         self.network.hosts[CLIENT].enter()
         self.record, self.sample, self.random = workload.record, workload.sample, random.Random(seed)
+        self.workload = workload
         self.machines = {
             f"m{index}": Machine(index, Path(folder), self.network.hosts[index], workload.slots)
             for index in range(CLIENT)
@@ -107,6 +118,7 @@ class Rig:
                 and len(status["controllers"]) == 3
                 and sum(node["state"] == "alive" for node in status["nodes"]) == len(self.machines)
                 and all(len(gang["saved_on"]) >= 2 for gang in status["gangs"] if gang["saved_step"])
+                and self.workload.is_repaired()
             ):
                 return
         raise TimeoutError(f"The cluster did not become whole again: {self.status}")
@@ -116,7 +128,10 @@ class Rig:
         gangs = [gang for gang in self.status["gangs"] if gang["state"] == "running"]
         leaders = [c["address"].split(":")[0] for c in self.status["controllers"] if c["leader"]]
         longest = sorted(gangs, key=lambda gang: gang["left_s"] or 0)[-1:]
+        writer = self.workload.await_write(self.random) if role in ("writer", "recorder") else None
+        role = "leader" if role == "recorder" else role
         names = {
+            "writer": [writer],
             "longest": [member["node"] for gang in longest for member in gang["members"]],
             "leader": [name for name, machine in self.machines.items() if machine.address in leaders],
             "member": [member["node"] for gang in gangs for member in gang["members"]],
@@ -208,6 +223,12 @@ class Rig:
         """Leave a machine a sixth of its time, for long enough that a gang may move off it."""
         with throttled(machine.daemons["node"].pid, 6):
             time.sleep(10)
+
+    def cancel(self, machine):
+        """Cancel the jobs that have a series."""
+        for job in (self.sample() or self.status)["jobs"]:
+            if job["state"] == "running" and job["series"]:
+                subprocess.run([*DRUMLINE, "cancel", job["id"]], capture_output=True, check=False)
 
     def crash(self, machine):
         """Kill one process, whichever it is."""

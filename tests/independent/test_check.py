@@ -81,7 +81,7 @@ def lose_a_jobs_steps(record):
     blackout = first(record, "fault", lambda fault: fault["what"].startswith("blackout"))
     give_up(record, "j0", blackout["time"])
     assert not list(check.lost_tops(record))
-    give_up(record, record["step began"][0]["job"], blackout["time"])
+    give_up(record, min(record["step began"], key=lambda e: e["time"])["job"], blackout["time"])
 
 
 def keep_one_disk(record):

@@ -8,6 +8,7 @@ import re
 import subprocess
 import sys
 import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -38,6 +39,7 @@ def command(*words):
 
 class Workload:
     slots = 2  # On each of the rig's machines.
+    more_faults = ()  # Beside those that every load meets.
 
     def __init__(self, record, shared=None):
         self.shared = [shared] if shared else []
@@ -69,6 +71,9 @@ class Workload:
                 note(self.record, "ready")
                 print("The clean run is done. Faults may begin.", flush=True)
                 faults()
+            except Exception:
+                traceback.print_exc()  # At once, since the loads may now wait for minutes.
+                raise
             finally:
                 (self.record / "stop").touch()
                 errors = [load.exception() for load in loads]
@@ -78,6 +83,10 @@ class Workload:
             self.sample()
             self.read_last_checkpoints()
         self.wait_until_idle()
+
+    def is_repaired(self):
+        """Whether all that the load has stored, checkpoints apart, has two copies."""
+        return True
 
     def read_last_checkpoints(self):
         for gang in self.own_gangs():
@@ -131,7 +140,7 @@ class Workload:
         until, jobs = time.time(), None
         while jobs is None and time.monotonic() < deadline:
             jobs = command("jobs")
-        nodes = [each["attempt_nodes"][0] for each in jobs or [] if each["id"] == job]
+        nodes = [each["attempt_nodes"][each["first_attempt"]] for each in jobs or [] if each["id"] == job]
         note(self.record, "lost at its top", job=job, nodes=nodes, since=since, until=until)
 
     def kill_and_resume(self):

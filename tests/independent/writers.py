@@ -1,0 +1,137 @@
+"""A third load: keyed nights that race to write Delta tables and kept rows, beside runs that change shape."""
+
+import contextlib
+import itertools
+import os
+import random
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import polars as pl
+
+from tests.independent.program import note
+from tests.independent.workload import LOST_AT_ITS_TOP, PATIENCE, Workload, command
+
+sys.path.append(str(HERE := Path(__file__).parent))  # Submitted programs import their neighbours by name.
+from registers import REGISTERS, SHAPES, content
+
+UNREACHABLE, CANCELLED = 69, 125
+WRITE_S = 0.8  # About as long as a write takes.
+CONFLICT = "which would undo that change|replacing its rows would undo that"
+AIMED = [f"{action}:{role}" for action in ("pause", "cut", "kill") for role in ("writer", "recorder")]
+AIMED += ["pause:writer", "kill:writer:empty", "kill:recorder:old", "blackout:writer", "cancel:writer"]
+
+
+def job_in(output):
+    return re.search(r"\bj\d+\b", output)[0]
+
+
+def comes_true(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not condition() and time.monotonic() < deadline:
+        time.sleep(0.001)
+    return condition()
+
+
+class Writers(Workload):
+    slots = 3
+    more_faults = (*AIMED, "slow:longest", "slow:longest")
+    epochs, pace_s = 3, 0.012
+
+    def __init__(self, record, shared):
+        super().__init__(record, shared)
+        self.tables = Path(shared, f"{self.prefix}-tables")
+        self.words = self.record, self.tables
+
+    def run_clean(self):
+        self.finish("set-up", self.start("set-up", HERE / "registers.py", *self.words, "set_up"))
+        self.job(f"{self.prefix}-clean", "model", "plain", self.epochs, 0)
+
+    def loads(self):
+        return [lambda: self.nights("a"), lambda: self.nights("b"), self.models, self.visits]
+
+    def nights(self, series):
+        for number in self.rounds():
+            for _ in range(2):  # A finished key must do nothing.
+                if not self.job(f"{self.prefix}-{series}{number}", "night", number, series=series):
+                    return
+
+    def models(self):
+        for number, shape in zip(self.rounds(), itertools.cycle(random.sample([*SHAPES], len(SHAPES)))):
+            self.job(f"{self.prefix}-model{number}", "model", shape, self.epochs, self.pace_s)
+
+    def visits(self):
+        for number, register in zip(self.rounds(), itertools.cycle(REGISTERS)):
+            self.visit(f"visit{number}", register)
+            time.sleep(2)
+
+    def visit(self, key, register):
+        self.finish(key, self.start(key, HERE / "visitor.py", *self.words, key, register))
+
+    def job(self, key, program, *words, series=None):
+        """Submit a key until it has finished, doing as each message says. The judge must agree with each."""
+        line = [HERE / "registers.py", "--", *self.words, program, key, *words]
+        options, redo, step = ["--key", key, *["--series", series] * bool(series)], [], None
+        deadline = time.monotonic() + 2 * PATIENCE
+        while True:
+            name = f"{key}.{time.time_ns()}"
+            since, process = time.time(), self.start(name, "-m", "drumline", "submit", *options, *redo, *line)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(min(PATIENCE, deadline - time.monotonic()))
+            output, code = (self.record / f"{name}.log").read_text(), process.returncode
+            step = [step, *re.findall(r"drumline: step (\w+)", output)][-1]
+            facts = {"key": key, "since": since, "step": step, "output": output[-1500:]}
+            if code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in output:
+                self.note_lost_top(job_in(output), since, deadline)
+                redo = ["--redo=program"]
+            elif code == os.EX_TEMPFAIL and "step 'announce' began and did not finish" in output:
+                note(self.record, "cut off", **facts)
+                redo = ["--redo=announce"]
+            elif code == 1 and re.search(CONFLICT, output):
+                note(self.record, "raised", **facts)
+                redo = [f"--redo={step}"]
+            elif code == CANCELLED:
+                note(self.record, "cancelled", job=job_in(output), **facts)
+                redo = []
+            elif code != UNREACHABLE:
+                break
+        note(self.record, "submitted", key=key, code=code)
+        self.finish(name, process, patience=0)
+        return code == 0
+
+    def await_write(self, chance):
+        """Returns the machine that is making a stored write, in its middle or just after its commit."""
+        (flag := self.record / "writing").unlink(missing_ok=True)
+        if not comes_true(flag.exists, 30):
+            return None
+        machine, register = flag.read_text().split()
+        log = self.tables / register / "_delta_log"
+        if register == "keep" or chance.random() < 0.4:
+            time.sleep(chance.uniform(0, WRITE_S))
+        else:
+            before = set(log.glob("*.json"))
+            comes_true(lambda: set(log.glob("*.json")) != before, 5)
+        return machine
+
+    def is_repaired(self):
+        versions = command("kept")
+        note(self.record, "kept", versions=versions or [])
+        return versions is not None and all(each["copies"] >= 2 for each in versions)
+
+    def watch_checkpoints(self):
+        """These programs keep no trail to compare."""
+
+    def read_last_checkpoints(self):
+        """What Drumline reads after all the faults, and what another reader finds in each Delta version."""
+        import deltalake
+
+        self.visit("last", "nothing")
+        note(self.record, "kept at the end", versions=command("kept"))
+        for register in REGISTERS[:3]:
+            path = str(self.tables / register)
+            for version in range(deltalake.DeltaTable(path).version() + 1):
+                tags = content(register, pl.read_delta(path, version=version))
+                note(self.record, "version", register=register, version=version, tags=tags)
