@@ -1,4 +1,4 @@
-"""What the tests of both loads need."""
+"""What the tests of the loads need."""
 
 import pickle
 import shutil
