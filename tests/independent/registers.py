@@ -111,19 +111,21 @@ def night(record, folder, key, number):
             say("step began", step=name, token=done.get("token"), done=list(done), **facts)
             return fn(done)
 
-    def store(register, done):
-        def announce():  # To the rig, which aims faults at this process.
-            say("calling", step=register, attempt=attempt())
-            (draft := Path(record, tag)).write_text(f"{os.environ['DRUMLINE_NODE']} {register}")
-            draft.replace(Path(record, "writing"))
+    def draw_fire(step):
+        """Tells the rig, which aims faults at this process."""
+        say("calling", step=step, attempt=attempt())
+        (draft := Path(record, secrets.token_hex(8))).write_text(f"{os.environ['DRUMLINE_NODE']} {step}")
+        draft.replace(Path(record, "writing"))
 
+    def store(register, done):
         say("stored", register=register, tag=(tag := f"{key}.{secrets.token_hex(3)}"))
-        with_its_calls(announce)
+        with_its_calls(lambda: draw_fire(register))
         call = write(register, folder, tag)
         return dl.later(call.func, *call.args, **call.keywords)
 
     def train_and_claim(done):
         name = f"{folder.name}/claim{number}"
+        with_its_calls(lambda: draw_fire("calls"))
         return {
             "run": dl.later(dl.train, census, done["keep"], workers=2, name=key, checkpoint_every=5),
             "claim": dl.later(fresh(key).keep, name, days=DAYS, exists="reuse"),
@@ -137,7 +139,7 @@ def night(record, folder, key, number):
     step("token", lambda done: secrets.token_hex(4))
     for register in REGISTERS:
         step(register, functools.partial(store, register))
-    step("announce", lambda done: time.sleep(0.5), repeatable=False)
+    step("announce", lambda done: (draw_fire("announce"), time.sleep(1)), repeatable=False)
     step("calls", train_and_claim)
     step("report", report)
 

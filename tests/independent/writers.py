@@ -96,7 +96,11 @@ class Writers(Workload):
             elif code == CANCELLED:
                 note(self.record, "cancelled", job=job_in(output), **facts)
                 redo = []
-            elif code != UNREACHABLE:
+            elif code == UNREACHABLE:
+                redo = [] if "going on with it" in output else redo
+            elif redo and re.search("has this key and is (running|finished)", output):
+                redo = []  # The last `submit` got through, and lost its answer.
+            else:
                 break
         note(self.record, "submitted", key=key, code=code)
         self.finish(name, process, patience=0)
@@ -109,7 +113,7 @@ class Writers(Workload):
             return None
         machine, register = flag.read_text().split()
         log = self.tables / register / "_delta_log"
-        if register == "keep" or chance.random() < 0.4:
+        if not log.exists() or chance.random() < 0.4:
             time.sleep(chance.uniform(0, WRITE_S))
         else:
             before = set(log.glob("*.json"))
