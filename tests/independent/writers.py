@@ -48,7 +48,8 @@ class Writers(Workload):
 
     def run_clean(self):
         self.finish("set-up", self.start("set-up", HERE / "registers.py", *self.words, "set_up"))
-        self.job(f"{self.prefix}-clean", "model", "plain", self.epochs, 0)
+        if not self.job(f"{self.prefix}-clean", "model", "plain", self.epochs, 0):
+            raise RuntimeError(f"The clean run failed. Its logs are in {self.record}")
 
     def loads(self):
         return [lambda: self.nights("a"), lambda: self.nights("b"), self.models, self.visits]
