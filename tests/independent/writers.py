@@ -138,5 +138,8 @@ class Writers(Workload):
         for register in REGISTERS[:3]:
             path = str(self.tables / register)
             for version in range(deltalake.DeltaTable(path).version() + 1):
-                tags = content(register, pl.read_delta(path, version=version))
+                try:
+                    tags = content(register, pl.read_delta(path, version=version))
+                except FileNotFoundError:
+                    tags = None
                 note(self.record, "version", register=register, version=version, tags=tags)
