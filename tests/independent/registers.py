@@ -79,11 +79,13 @@ def base(rows):
     return rows.with_columns(x=pl.concat_arr([pl.col("id").hash(n) for n in range(32)]))
 
 
-def set_up(folder):
+def set_up(record, folder, key, epochs):
     for register in REGISTERS[:3]:
         fresh("first").write_delta(folder / register, partition_by="part")
     fresh("first").keep(f"{folder.name}/keep", days=DAYS)
-    base(dl.range(BASE_ROWS, blocks=8)).keep(f"{folder.name}/base", days=DAYS)
+    rows = base(dl.range(BASE_ROWS, blocks=8)).keep(f"{folder.name}/base", days=DAYS)
+    run = dl.train(functools.partial(fit, int(epochs), 0), rows, workers=WORKERS, name=key)
+    note(record, "model", key=key, shape="plain", values=run.values, generations=run.generations)
 
 
 def census(gang):
@@ -189,7 +191,4 @@ def model(record, folder, key, shape, epochs, pace_s):
 if __name__ == "__main__":
     record, folder, program, *words = sys.argv[1:]
     connect()
-    if program == "set_up":
-        set_up(Path(folder))
-    else:
-        {"night": night, "model": model}[program](record, Path(folder), *words)
+    {"set_up": set_up, "night": night, "model": model}[program](record, Path(folder), *words)

@@ -47,8 +47,9 @@ class Writers(Workload):
         self.words = self.record, self.tables
 
     def run_clean(self):
-        self.finish("set-up", self.start("set-up", HERE / "registers.py", *self.words, "set_up"))
-        if not self.job(f"{self.prefix}-clean", "model", "plain", self.epochs, 0):
+        words = *self.words, "set_up", f"{self.prefix}-clean", self.epochs
+        self.finish("clean", process := self.start("clean", HERE / "registers.py", *words))
+        if process.returncode != 0:
             raise RuntimeError(f"The clean run failed. Its logs are in {self.record}")
 
     def loads(self):
