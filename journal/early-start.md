@@ -87,3 +87,15 @@ The checkpoint before the loss was 9 s old because a run spends at most a quarte
 | After | 91%, 0 | 90%, 1 | 88%, 1 |
 
 The pace follows how many losses happen to hit the gang, so runs this short show no gain. The changes were not timed one by one. The clean runs took 83 to 85 s on both.
+
+Against 0.7.0, with the same storm and in alternating runs:
+
+| | First | Second | Third | The host's CPU, s |
+|---|---|---|---|---|
+| `churn-5`, 0.7.0: pace, and restarts | 69%, 1 | 69%, 3 | 65%, 4 | 362 to 398 |
+| `churn-5`, 48380965 | 85%, 1 | 72%, 3 | 74%, 4 | 390 to 445 |
+| `churn-10`, 0.7.0 | 84%, 1 | 88%, 0 | 85%, 0 | 286 to 298 |
+| `churn-10`, 443e04b2 | 94%, 0 | 83%, 2 | 84%, 2 | 337 to 356 |
+
+**The median misses both targets, of 75 and 85%, by a point.** At an equal count of restarts the pace is 3 to 16 points better. A quiet host gave 0.7.0 far more than the 51 to 53% of a busy one.
+The new code used 5 to 17% more CPU, and its one clean run took 82.1 s against 78.6, which also flatters its pace. Neither was traced.

@@ -133,7 +133,9 @@ On its model of one host, 158 of 160 fivefold changes were followed to within 1.
 
 **On a real host that target is not shown.** `benchmarks.training.shapes --nap-s 0.004` ran three times side by side, on 32 cores with a load of 36 to 205. All bits were equal.
 Two slow nodes of four gave 1.06, 1.07 and 1.09. The other two then gave 1.14, 1.15 and 3.08, and three slow nodes 1.19, 1.62 and 2.72.
-Teams move one at a time there, and a race on a node that is also slow takes 4 to 6 s. We did not time the throttled form on a quiet host.
+Teams move one at a time there, and a race on a node that is also slow takes 4 to 6 s.
+
+On a quiet host, at 7a6d94e1, the throttled form also missed it. Its three runs gave 1.18, 1.23 and 1.22 with two slow nodes, 1.04, 1.07 and 1.29 with the other two, and 1.34, 1.09 and 1.04 with three. All bits were equal.
 
 ## Limits
 

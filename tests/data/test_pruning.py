@@ -127,6 +127,13 @@ def test_nothing_in_a_folder_gives_its_key_another_value_whatever_is_sampled(tab
         assert total(rows.filter(day == 16)) == 16
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a folder that is skipped is never looked into")
+def test_a_filter_misses_no_row_that_lies_in_another_keys_folder(table):
+    put(table, "day=17", pl.DataFrame({"day": [17, 16], "x": 1}))
+    with suppress(dl.InputError):
+        assert dl.read_parquet(table).filter(day == 16).count() == 2
+
+
 @pytest.mark.parametrize("format", ["csv", "ndjson"])
 def test_a_text_file_may_hold_its_key_only_with_the_folders_value(tmp_path, format):
     def rows(held):
