@@ -428,3 +428,16 @@ def test_the_count_of_0_6_0_on_s3_holds_until_an_outer_partition_is_written_agai
     files = [f"{table}/day=0/city=0/{old.part(0, 3, 1)}", f"{table}/day=1/city=0/{new.part(0, 1, 1)}"]
     receipts = [Receipt(1, table, 9, old, partitions=3), Receipt(2, f"{table}/{later}", 3, new)]
     assert (not losses(files, [], receipts)) == is_whole
+
+
+@pytest.mark.parametrize("ending", ["7c0c28aa", "3-7c0c28aa30433e00"], ids=["0.4.0", "0.5.0"])
+def test_a_filter_does_not_hide_the_lost_partition_of_an_old_table(tmp_path, ending):
+    paths = [tmp_path / f"day={day}/part-{day:05}-0-{ending}.parquet" for day in range(3)]
+    for path in paths:
+        pl.select(n=1).write_parquet(path, mkdir=True)
+    assert dl.read_parquet(tmp_path).filter(day=7).count() == 0
+    for remove in paths[1].unlink, paths[1].parent.rmdir:
+        remove()
+        for days in [1], [0, 1]:
+            with pytest.raises(dl.InputError, match="lacks some"):
+                dl.read_parquet(tmp_path).filter(pl.col("day").is_in(days)).count()

@@ -7,14 +7,18 @@ from posixpath import dirname
 from drumline.data.files.folders import FolderSearch
 from drumline.data.files.lost_partitions import Loss, losses, table_of
 from drumline.data.files.receipts import is_within, receipt_at
-from drumline.data.files.written_names import WriteId, counted_as_a_whole, written_by
+from drumline.data.files.written_names import WriteId, counted_as_a_whole, is_old_part, written_by
 from drumline.places.storage import DeniedError, File
 
 
 def losses_met(search: FolderSearch, files: list[File], unfinished: WriteId | None = None) -> list[Loss]:
     empty, paths = search.empty_partitions(), {file.path for file in files}
     slips = [slip for slip in search.slips() if slip.write != unfinished]
-    if not (slips or search.receipts or search.parts):  # Only Drumline's own writes can be missed.
+    parts = search.parts
+    if not (files or slips or search.receipts):  # Up to 0.5.0, only other partitions' files tell of a loss.
+        with suppress(DeniedError):
+            parts = parts.union(next(filter(None, map(search.aside().below, sorted(search.pruned))), ()))
+    if not (slips or search.receipts or parts):  # Only Drumline's own writes can be missed.
         return []
     if search.choice is not None:
         wanted = search.choice.among({slip.partition for slip in slips if slip.name})
@@ -22,9 +26,11 @@ def losses_met(search: FolderSearch, files: list[File], unfinished: WriteId | No
         paths |= {f"{folder}/" for folder in search.pruned}
     receipts = [receipt for file in search.receipts if (receipt := receipt_at(file.path))]
     # A glob may have left out some files of a folder.
-    paths |= {part.path for part in search.parts if written_by(part.path) != unfinished}
+    paths |= {part.path for part in parts if written_by(part.path) != unfinished}
     short = set(counted_as_a_whole(paths))
-    for table in {table_of(dirname(path)) for path in paths if short and written_by(path) in short}:
+    # The partitions that a filter has kept may have the first numbers, with no gap.
+    old = filter(is_old_part, paths) if short or search.pruned else ()
+    for table in {table_of(dirname(path)) for path in old if search.pruned or written_by(path) in short}:
         with suppress(DeniedError):  # Release 0.5.0's files can be counted only in the whole table.
             paths |= {file.path for file in search.aside().below(table)}
     folders = set(map(dirname, paths))

@@ -74,9 +74,14 @@ def incomplete_writes(paths: Iterable[str]) -> dict[WriteId, int]:
     return {write: missing for write, missing in writes_among(paths).items() if missing}
 
 
+def is_old_part(path: str) -> bool:
+    """Of a write up to 0.5.0, whose names do not say how many files belong in each folder."""
+    return (found := _PART.search(path)) is not None and not found["here"]
+
+
 def counted_as_a_whole(paths: Iterable[str]) -> Iterable[WriteId]:
-    """The writes up to 0.5.0 that lack files. Their names do not say how many belong in each folder."""
-    return incomplete_writes(path for path in paths if (found := _PART.search(path)) and not found["here"])
+    """Those writes that lack files."""
+    return incomplete_writes(filter(is_old_part, paths))
 
 
 def shortfalls(paths: Iterable[str], has_keys: Callable[[str], bool]) -> Iterator[str]:
