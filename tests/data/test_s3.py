@@ -24,6 +24,7 @@ from polars.testing import assert_frame_equal
 import drumline as dl
 from drumline.data.files.slips import slip_at
 from drumline.data.files.written_names import written_by
+from drumline.data.planner import query, record, sizes
 from drumline.data.sources.source import Tally
 from drumline.data.write.destination import Destination
 from drumline.launch.ports import choose_addresses
@@ -34,6 +35,7 @@ from tests.data.lake import tables
 from tests.data.reading import read
 from tests.data.test_partitions import Table
 from tests.data.test_table_model import History
+from tests.formats.recorded import record_of
 from tests.support.waiting import wait_for
 
 pytestmark = [
@@ -183,6 +185,14 @@ def test_a_cluster_reads_folders_and_globs(s3, connected):
     assert folder.collect()["n"].to_list() == list(range(1_050))
     assert dl.read_csv("s3://logs/m*/10?9.csv", storage_options=s3.options()).count() == 5
     assert_frame_equal(dl.read_parquet("s3://logs/*.parquet", storage_options=s3.options()).collect(), ROWS)
+
+
+@pytest.mark.parametrize("version", [7, record.VERSION])
+def test_a_run_of_0_7_0_keeps_its_splits_of_text_that_it_had_not_cut(s3, connected, monkeypatch, version):
+    monkeypatch.setattr(sizes, "remote_split_bytes", lambda _: 12_345_678)
+    monkeypatch.setattr(query, "QueryRecord", partial(record.QueryRecord, version))
+    rows = dl.read_csv("s3://logs/rows.csv", storage_options=s3.options()).group_by("id").len()
+    assert (12_345_678 in record.decode(record_of(rows.plan)).choices.values()) == (version > 7)
 
 
 def test_rows_are_written_once_though_executors_die(s3, connected, tmp_path):

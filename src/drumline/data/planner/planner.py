@@ -217,7 +217,7 @@ class _Operators(NodePlanner):
                     total, len(node.columns or source.schema), len(source.schema)
                 )
             elif self.is_coarse and isinstance(source, FileSource) and not source.storage.is_local:
-                target = max(target, sizes.remote_split_bytes(total))
+                target = target if self.is_of_0_7 else max(target, sizes.remote_split_bytes(total))
             target = self.choose("split bytes", target)
             if target != longest and not source.fixed_blocks:
                 splits = pruned.splits(pinned, target)
