@@ -257,6 +257,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [A check with ordinary programs](ordinary-programs.md)
 - [Thirty ordinary programs, against the rules for variables, files and set-up](thirty-programs.md)
 - [0.6.0, checked against its promises](promises-of-0.6.md)
+- [0.8.0, checked against its promises](promises-of-0.8.md)
 - [The nightly job under resets](nightly-under-resets.md)
 - [A recorded history of 0.7.0](recorded-history-of-0.7.md)
 - [The arguments for open bugs, checked](check-of-open-bugs.md)

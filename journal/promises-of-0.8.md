@@ -1,0 +1,68 @@
+# 0.8.0, checked against its promises
+
+An independent check (a model), which wrote none of the system, listed what the manual promises, and added a load, a recorder and a judge for
+steps, stored runs, changes of shape, Delta writes and kept rows. [Its README](../tests/independent/README.md#promises-that-the-third-load-checks) has each promise, how it is judged, and what is not checked.
+
+```sh
+python -m tests.independent local /tmp/writers --writers --seed 8101 --seconds 270
+```
+
+**It found no loss and no wrong answer.**
+
+## The design
+
+The earlier loads had one writer for each folder, and compared a total at the end. That cannot tell a lost write from a refused one, and says nothing of what a reader saw meanwhile.
+Here each table, and one name of kept rows, holds a list of tags in every row, and each write adds a fresh tag to what it has read. The final rows are then the history of all writes,
+so the judge needs no search for an order. Two series of nights and a program that is not submitted race for all four. The user resubmits as each message says, and the judge must agree with each reason.
+
+Random faults seldom fall in a write, which lasts under a second. So the process that makes a stored call says so, and the rig strikes its machine or the leader within 0.8 s, or as soon as a Delta commit appears.
+Waiting for one chosen table's write took up to 15 s for each fault, so the rig takes whichever comes next. A keep's files have sealed names, so faults are not aimed at its commit, only near it.
+
+## The runs
+
+Five machines are network namespaces on one busy host, and three have a controller. Faults kill, pause, cut off or slow a machine, a process or a link, kill all at once, cancel jobs, and bring disks back empty, old or corrupt.
+
+| Seed | Source | Host's load | Faults | Nights | Confirmed writes and keeps | Reads | Refused or failed calls | Runs beside the clean one | Moves |
+|---|---|---|---|---|---|---|---|---|---|
+| 8101 | 22bb9175, with kept rows merged in | 30 | 27 | 10 | 77 | 464 | 11 | 4 | 6 |
+| 8102, aimed faults only | 61ba2727 | 20 to 75 | 28 | 10 | 83 | 528 | 7 | 5 | 5 |
+| 8104 | e42e5762 | 145 | 10 | 3 | 26 | 176 | 3 | 2 | 13 |
+| 8105 | 0bd3ad28 | 125 | 10 | 3 | 23 | 140 | 3 | 2 | 8 |
+| **All** | | | **75** | **26** | **209** | **1,308** | **24** | **13** | **32** |
+
+Every promise held in each. Nine jobs were cancelled and retried, five were lost before their steps began, and one step that cannot repeat was cut off.
+A first run of four faults also held. Seed 8101 was run twice, since the rig itself stopped after 16 faults the first time.
+
+**The changes of shape that were seen are moves and replicas.** Runs with a range of slots and with `min_workers` had the clean bits, but the record does not show that
+their width changed or that ranks shared a slot, and no run tried another layout by a restart. The older loads ran only briefly: nine faults of `nights`, whose ranks may share slots, four of the everyday load with the boosters, and CI's own.
+
+## The judge can fail
+
+CI runs one night without faults, in about a minute of CPU on an overloaded host, and the judge must reject each of 27 doctored copies of its record. Defects were also planted in the running system, the first two together and under 15 aimed kills:
+
+| Defect | What the judge said |
+|---|---|
+| A Delta write does not know the commit of its own earlier attempt | Reads raised `DataLostError`, and a version lacked a file |
+| A step that is not repeatable runs again | `finished_steps_are_final`, for two nights |
+| `exists="replace"` does not notice a rival (three racing programs, and no fault) | `each_write_once`: two confirmed writes were lost |
+
+Wrong bits after a change of shape, and a run that is begun twice, were shown only on doctored records.
+
+## Fault tests that had become weaker
+
+Porting the tests to steps had loosened eight. Each is as strict as in 0.7.0 again, as far as the new rules allow, and passes. Of the audit's client, only one ledger was run, under six kills.
+
+| Test | It had | It has |
+|---|---|---|
+| The first two loads | Exit code 75 excused by its message, without end | Two more tries within the one limit, if a fault reached the program's machine and no step had begun |
+| `nights` | A new timeout after `--redo`, and a pinned Delta version | What is left of the timeout, and the snapshot that the program opened |
+| Boosting | Only `row_by_row=True` | The default too |
+| The audit's ledgers | 30 s of sleep, and no `dl.once` | At least 120 s, and `dl.once` in every step |
+| `test_orphans` | A program that retried, unchecked | No run again unasked, and the old member ended before its successor began |
+| Resets | Only the default limit | A given limit too |
+
+## What else it found
+
+- The everyday load expected partition keys inside the files, which no longer hold them. CI's short run never reached that query. It now reads them from the folders' names.
+- The rig stopped at a damaged copy that a node had rightly kept. It now counts that as no copy.
+- With the host's load at 160 on 32 cores, a job of each older load passed its 240 s while still making progress, one of them without any fault. Each step and each stored call costs a new process, of 1 to 2 s here. The limit is unchanged.
