@@ -1,6 +1,6 @@
-"""One night of a recurring job, in steps that outlast a lost machine.
+"""One night of a recurring job, in steps that outlast a lost machine. See docs/night.md.
 
-drumline submit --series minutes --key minutes-DAY night.py -- DAY LOGS MODELS
+drumline submit --series minutes --key minutes-DAY night.py -- DAY LOGS TABLE MODELS
 """
 
 import argparse
@@ -16,23 +16,35 @@ import drumline as dl
 
 TOLERANCE = 1.05  # Tonight's error may be this many times that of the model in service.
 REJECTED = 3
+FEATURES = "minutes/v1"  # Raise the number whenever `features_of` changes.
+NUMBERS = ["km", "busy"]
+COLUMNS = {"trip": int, "stop": str, "km": float, "minutes": float, "at": pl.Datetime("us")}
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("day", type=date.fromisoformat)  # Not the clock's: a retry may come after midnight.
 parser.add_argument("logs", type=Path)
+parser.add_argument("table", help="a folder or an S3 URL")
 parser.add_argument("models", type=Path)
-parser.add_argument("--window", type=int, default=7, help="in days")
+parser.add_argument("--window", type=int, default=28, help="in days")
 parser.add_argument("--workers", type=int, default=2)
+parser.add_argument("--no-keep", action="store_true", help="for a cluster that may not outlast the night")
 args = parser.parse_args()
 name = f"minutes-{args.day}"
 
 
-def trips(held_out: bool) -> dl.Dataset:
-    # A day that is missing stops the night, where a glob would train on less.
-    days = [args.day - timedelta(back) for back in reversed(range(args.window))]
-    rows = dl.read_csv([str(args.logs / f"{day}.csv") for day in days])
+def days_from(first: date) -> list[date]:
+    return [first + timedelta(ahead) for ahead in range((args.day - first).days + 1)]
+
+
+def features_of(trips: dl.Dataset) -> dl.Dataset:
+    """Of one day. The sort makes them independent of how the table's files are laid out."""
+    busy = pl.col("km").rolling_sum_by("at", "1h").over("stop")
+    return trips.sort("at", "trip").select("trip", "stop", "km", "minutes", busy=busy)
+
+
+def part_of(features: dict, held_out: bool) -> dl.Dataset:
     # By trip, so that no model of any night has trained on a row that judges it.
-    return rows.filter((pl.col("trip") % 5 == 0) == held_out)
+    return dl.concat(list(features.values())).filter((pl.col("trip") % 5 == 0) == held_out)
 
 
 def error_of(state: dict, rows: dl.Dataset) -> float:
@@ -41,10 +53,44 @@ def error_of(state: dict, rows: dl.Dataset) -> float:
 
     def errors(batch: pl.DataFrame) -> pl.DataFrame:
         x = stops.transform(scaler.transform(batch))
-        guess = state["slope"] * x["km"].to_numpy() + state["offsets"][x["stop"].to_numpy()]
+        guess = x[NUMBERS].to_numpy() @ state["slopes"] + state["offsets"][x["stop"].to_numpy()]
         return pl.DataFrame({"error": np.abs(guess - batch["minutes"].to_numpy())})
 
     return rows.map_batches(errors).select(pl.col("error").mean()).collect().item()
+
+
+@dl.step(repeatable=True)
+def merge():
+    """Takes each file that the table lacks: all on the first night, and two after a night that was missed."""
+    try:
+        table = dl.read_delta(args.table)
+    except FileNotFoundError:
+        last = min([args.day, *(date.fromisoformat(e.stem) for e in args.logs.glob("*.csv"))]) - timedelta(1)
+    else:
+        last = table.select(pl.col("sent").max()).collect().item()
+    if last > args.day:  # Tonight's file would undo later corrections.
+        print(f"{args.day}: nothing to do, since the table has got to {last}")
+        return dl.stop(0)
+    if not (missing := days_from(last + timedelta(1))):
+        return None
+    # A file that is missing stops the night, where a glob would train on less.
+    files = [dl.read_csv(args.logs / f"{day}.csv", schema=COLUMNS).with_columns(sent=day) for day in missing]
+    rows = dl.concat(files).with_columns(day=pl.col("at").dt.date())
+    if len(files) > 1:
+        rows = rows.filter(pl.col("sent") == pl.col("sent").max().over("trip"))
+    return dl.later(rows.write_delta, args.table, mode="merge", on=["day", "trip"], partition_by="day")
+
+
+@dl.step(repeatable=True)
+def features():
+    """A day's name has the last file that changed it, so just the changed days are made."""
+    trips, days = dl.read_delta(args.table), days_from(args.day - timedelta(args.window - 1))
+    newest = trips.filter(pl.col("day") >= days[0]).group_by("day").agg(pl.col("sent").max())
+    sent, made = dict(newest.collect().rows()), {}
+    for day in days:
+        rows, kept = features_of(trips.filter(day=day)), f"{FEATURES}/{day}/{sent[day]}"
+        made[day] = rows if args.no_keep else dl.later(rows.keep, kept, days=3, exists="reuse")
+    return made
 
 
 @dl.step(repeatable=True)
@@ -55,23 +101,24 @@ def serving():
 
 
 @dl.step(repeatable=True)
-def train(serving):
-    rows, last = trips(held_out=False), serving and dl.load_checkpoint(f"minutes-{serving}")
-    # The weights that carry over keep their meaning: old stops keep their codes, and km keeps its scale.
+def train(features, serving):
+    rows, last = part_of(features, held_out=False), serving and dl.load_checkpoint(f"minutes-{serving}")
+    # The weights that carry over keep their meaning: old stops keep their codes, and numbers their scale.
     known = dl.Vocabulary.from_state_dict(last.state["stops"]) if last else None
     stops = dl.Vocabulary.fit(rows, "stop", extends=known)
-    scaler = dl.Scaler.from_state_dict(last.state["scaler"]) if last else dl.Scaler.fit(rows, "km")
+    scaler = dl.Scaler.from_state_dict(last.state["scaler"]) if last else dl.Scaler.fit(rows, NUMBERS)
 
     def fit(gang: dl.Gang):
-        slope, offsets = np.zeros(1), np.zeros(stops.sizes["stop"])
-        gang.track(slope=slope, offsets=offsets, scaler=scaler, stops=stops)
+        slopes, offsets = np.zeros(len(NUMBERS)), np.zeros(stops.sizes["stop"])
+        gang.track(slopes=slopes, offsets=offsets, scaler=scaler, stops=stops)
         for epoch in gang.epochs(5):
             for batch in epoch.batches(16):
-                error = slope * batch["km"] + offsets[batch["stop"]] - batch["minutes"]
+                x = np.column_stack([batch[each] for each in NUMBERS])
+                error = x @ slopes + offsets[batch["stop"]] - batch["minutes"]
                 by_stop = np.bincount(batch["stop"], error, len(offsets))
-                sums = gang.all_reduce(np.array([len(error), error @ error, error @ batch["km"], *by_stop]))
-                slope -= 0.1 * sums[2] / sums[0]
-                offsets -= 0.5 * sums[3:] / sums[0]
+                sums = gang.all_reduce(np.array([len(error), error @ error, *error @ x, *by_stop]))
+                slopes -= 0.1 * sums[2 : 2 + len(slopes)] / sums[0]
+                offsets -= 0.5 * sums[2 + len(slopes) :] / sums[0]
                 gang.report(loss=sums[1] / sums[0])
 
     encoded = stops.transform(scaler.transform(rows))
@@ -79,8 +126,8 @@ def train(serving):
 
 
 @dl.step(repeatable=True)
-def judge(serving):
-    held_out = trips(held_out=True)
+def judge(features, serving):
+    held_out = part_of(features, held_out=True)
     error = error_of(dl.load_checkpoint(name).state, held_out)
     if serving:
         bar = error_of(dl.load_checkpoint(f"minutes-{serving}").state, held_out)

@@ -47,6 +47,10 @@ class InputError(Error):
     """An input file is missing or cannot be read as asked."""
 
 
+class NoTableError(InputError, FileNotFoundError):
+    """There is no table at that path, as opposed to one that cannot be read."""
+
+
 class PlanError(Error):
     """A dataset operation cannot give the whole-dataset answer as written."""
 

@@ -37,6 +37,8 @@ class Week:
     def submit(self, day):
         options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
         arguments = day, self._logs, self.models, "--window=2"
+        if day == DAYS[3]:  # That night outlasts its cluster, and kept rows are in no backup.
+            arguments += ("--no-keep",)
         return self.cluster.start_cli("submit", *options, self._program, "--", *arguments)
 
     def begin(self, day):

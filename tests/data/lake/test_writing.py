@@ -404,3 +404,14 @@ def test_a_commit_and_its_checkpoint_are_synced_though_a_rival_has_followed(tabl
     write(trips((4, 3, 40)), table, mode="append")
     made = [*table.glob(f"_delta_log/{2:020}.*"), table / "_delta_log/_last_checkpoint"]
     assert len(made) == 3 and {each.stat().st_ino for each in made} <= synced
+
+
+def test_a_missing_table_can_be_told_from_one_that_cannot_be_read(table, tmp_path):
+    with pytest.raises(FileNotFoundError) as raised:
+        dl.read_delta(tmp_path / "other")
+    assert isinstance(raised.value, dl.InputError)
+    (table / f"_delta_log/{1:020}.json").write_text("{")
+    for version in None, 5:
+        with pytest.raises(dl.InputError) as raised:
+            dl.read_delta(table, version=version)
+        assert not isinstance(raised.value, FileNotFoundError)
