@@ -5,7 +5,7 @@ COPY pyproject.toml hatch_build.py requirements-dev.txt README.md LICENSE /sourc
 COPY src /source/src
 COPY examples/nightly /source/examples/nightly
 RUN python3 -m venv /opt/drumline \
-    && /opt/drumline/bin/pip install --no-cache-dir --constraint /source/requirements-dev.txt /source
+    && /opt/drumline/bin/pip install --no-cache-dir --constraint /source/requirements-dev.txt "/source[delta]"
 
 FROM debian:12-slim
 RUN apt-get update \

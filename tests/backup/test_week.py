@@ -21,6 +21,7 @@ class Week:
     def __init__(self, make_cluster, root, logs):
         self._make_cluster, self._logs = make_cluster, logs
         self.models, self.backup, self.slow = root / "models", root / "backup", root / "slow"
+        self.table = root / "trips"
         self.models.mkdir(parents=True)
         self.cluster = None
         self.build_cluster()
@@ -36,7 +37,7 @@ class Week:
 
     def submit(self, day):
         options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
-        arguments = day, self._logs, self.models, "--window=2"
+        arguments = day, self._logs, self.table, self.models, "--window=2"
         if day == DAYS[3]:  # That night outlasts its cluster, and kept rows are in no backup.
             arguments += ("--no-keep",)
         return self.cluster.start_cli("submit", *options, self._program, "--", *arguments)
