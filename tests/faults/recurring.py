@@ -51,22 +51,25 @@ class Nights:
 
     def run(self, day, fault=None, step="", delay_s=0.0, node=""):
         """Strikes that long into the step. Retries as a scheduler would, but no failure of the job itself."""
-        night = self._submit(day)
+        night = self.submit(day)
         if fault:
             wait_for(lambda: f"step {step}" in night.output or night.returncode is not None, step, 600)
             time.sleep(delay_s)
             self._strike(night, fault, node)
         code = night.wait(600, check=False).returncode
         if fault and code in (UNREACHABLE, CANCELLED):
-            code = (night := self._submit(day)).wait(600, check=False).returncode
+            code = (night := self.submit(day)).wait(600, check=False).returncode
         if code not in (0, REJECTED):
             print(night.output, flush=True)  # Other clusters may go on for long.
             raise AssertionError(f"{day} ended with {code}")
         self.codes[day], self.outputs[day] = code, night.output
 
-    def _submit(self, day):
+    def submit(self, day, *options):
         words = EXAMPLE / "night.py", "--", day, self._logs, self._table, "models", *self._flags
-        return self.cluster.start_cli("submit", "--series=minutes", f"--key={day}", *words, env=self._env)
+        variables = (f"--env={name}={value}" for name, value in self._env.items())
+        return self.cluster.start_cli(
+            "submit", "--series=minutes", f"--key={day}", *variables, *options, *words
+        )
 
     def _strike(self, night, fault, node):
         cluster = self.cluster
