@@ -14,6 +14,7 @@ REJECTED = {"2027-01-09", "2027-01-10"}  # Their windows hold the broken day.
 # The example gets slow steps while a file exists, so that each fault lands in the middle of training.
 REPORT = "gang.report(loss="
 SLOWED = "__import__('time').sleep(0.2 * (gang.step > 20 and os.path.exists(os.environ['SLOW']))), "
+RUNNING = "runs/*.generation0.*.running.*/run-*"
 URGENT = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=6).values)"
 
 
@@ -35,12 +36,12 @@ class Week:
         assert REPORT in source
         self._program = self.cluster.write(source.replace(REPORT, SLOWED + REPORT), "app/night.py")
 
-    def submit(self, day):
+    def submit(self, day, *more):
         options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
         arguments = day, self._logs, self.table, self.models, "--window=2"
         if day == DAYS[3]:  # That night outlasts its cluster, and kept rows are in no backup.
             arguments += ("--no-keep",)
-        return self.cluster.start_cli("submit", *options, self._program, "--", *arguments)
+        return self.cluster.start_cli("submit", *options, *more, self._program, "--", *arguments)
 
     def begin(self, day):
         self.slow.touch()
@@ -112,7 +113,7 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
 
     # Every machine is lost with its disk.
     night = week.begin(DAYS[3])
-    wait_for(lambda: list(week.backup.glob("runs/*.generation0.*.running.*/run-*")), "a running run's copy")
+    wait_for(lambda: list(week.backup.glob(RUNNING)), "a running run's copy")
     week.cluster.kill("c0", "n0", "n1", "n2")
     night.kill()
     week.build_cluster()
@@ -132,5 +133,15 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.cluster.down()
     week.build_cluster()
     week.finish(DAYS[3])  # The new cluster does not know that this key has finished.
-    week.finish(DAYS[6])
+
+    # Every machine is lost again, now with the kept features. The night says so, and is begun from there.
+    earlier, night = set(week.backup.glob(RUNNING)), week.begin(DAYS[6])
+    wait_for(lambda: set(week.backup.glob(RUNNING)) - earlier, "a running run's copy")
+    week.cluster.kill("c0", "n0", "n1", "n2")
+    night.kill()
+    week.build_cluster()
+    lost = week.submit(DAYS[6]).wait(check=False)
+    assert lost.returncode == 1 and "are lost" in lost.output
+    redone = (f"--redo={each}" for each in ("features", "serving", "train", f"minutes-{DAYS[6]}"))
+    week.finish(DAYS[6], week.submit(DAYS[6], *redone))
     assert week.outcome() == expected

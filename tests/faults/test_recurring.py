@@ -19,4 +19,8 @@ def test_troubled_nights_leave_the_table_and_the_models_of_calm_ones(make_cluste
         troubled.run(day, *fault)
     assert troubled.outcome() == calm.outcome() and set(calm.codes.values()) == {0}
     troubled.check_table()
-    print(calm.cluster.json("kept"))
+
+    # The first night makes five days. Then a day is made only if it is new, or if a file has changed it.
+    made = sorted((int(e["name"][-13:-11]), int(e["name"][-2:])) for e in calm.cluster.json("kept"))
+    first = [(1, 5), (2, 3), (3, 4), (4, 5), (5, 5)]
+    assert made == sorted([*first, (2, 6), (5, 6), (6, 6), (6, 7), (7, 8), (8, 8)])
