@@ -47,6 +47,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [A night costs its window](pruning.md)
 - [Reading Delta Lake and Iceberg tables](lake-tables.md)
 - [Writing Delta Lake tables](delta-writes.md)
+- [A whole recurring night](recurring-night.md)
 - [Knowing that every reader had the same input](input-digests.md)
 - [Keeping links and disks busy while cores parse](reading-ahead.md)
 
