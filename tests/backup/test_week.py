@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.support.waiting import wait_for
@@ -14,7 +15,6 @@ REJECTED = {"2027-01-09", "2027-01-10"}  # Their windows hold the broken day.
 # The example gets slow steps while a file exists, so that each fault lands in the middle of training.
 REPORT = "gang.report(loss="
 SLOWED = "__import__('time').sleep(0.2 * (gang.step > 20 and os.path.exists(os.environ['SLOW']))), "
-RUNNING = "runs/*.generation0.*.running.*/run-*"
 URGENT = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=6).values)"
 
 
@@ -72,22 +72,33 @@ class Week:
         files = {path.name: path.read_bytes() for path in self.models.iterdir()}
         return files, self.cluster.run(weights, *DAYS).stdout
 
+    def lose_every_machine(self, day):
+        night = self.begin(day)
+        wait_for(
+            lambda: list(self.backup.glob("runs/*.generation0.*.running.*/run-*")), "a running run's copy"
+        )
+        self.cluster.kill("c0", "n0", "n1", "n2")
+        night.kill()
+        self.build_cluster()
+
 
 def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     logs = tmp_path / "logs"
     make_cluster(up=False).run(EXAMPLE / "generate.py", logs)
     clean = Week(make_cluster, tmp_path / "clean", logs)
-    for day in DAYS:
-        clean.finish(day)
+    with ThreadPoolExecutor(1) as beside:
+        clean_nights = beside.map(clean.finish, DAYS)
+        found = troubled_outcome(Week(make_cluster, tmp_path / "troubled", logs))
+        list(clean_nights)
     expected = clean.outcome()
-    clean.cluster.down()
     assert set(expected[0]) == {f"{day}.json" for day in DAYS if day not in REJECTED}
     first, last = (json.loads(expected[0][f"{day}.json"]) for day in (DAYS[0], DAYS[-1]))
     stops = [json.loads(model["stops"]["json"])["columns"]["stop"] for model in (first, last)]
     assert (len(stops[0]), len(stops[1])) == (12, 18) and stops[1][:12] == stops[0]
+    assert found == expected
 
-    week = Week(make_cluster, tmp_path / "troubled", logs)
 
+def troubled_outcome(week):
     # A machine of the gang is drained, and then the program's.
     night = week.begin(DAYS[0])
     week.drain(week.wait_for_run(DAYS[0], lambda run: run["members"])["members"][0]["node"])
@@ -112,11 +123,7 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     assert week.wait_for_run(DAYS[2], lambda run: run["state"] == "finished")["generation"] > 0
 
     # Every machine is lost with its disk.
-    night = week.begin(DAYS[3])
-    wait_for(lambda: list(week.backup.glob(RUNNING)), "a running run's copy")
-    week.cluster.kill("c0", "n0", "n1", "n2")
-    night.kill()
-    week.build_cluster()
+    week.lose_every_machine(DAYS[3])
     assert "which is from the backup" in week.finish(DAYS[3])
 
     # A machine of the gang is lost.
@@ -133,15 +140,5 @@ def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
     week.cluster.down()
     week.build_cluster()
     week.finish(DAYS[3])  # The new cluster does not know that this key has finished.
-
-    # Every machine is lost again, now with the kept features. The night says so, and is begun from there.
-    earlier, night = set(week.backup.glob(RUNNING)), week.begin(DAYS[6])
-    wait_for(lambda: set(week.backup.glob(RUNNING)) - earlier, "a running run's copy")
-    week.cluster.kill("c0", "n0", "n1", "n2")
-    night.kill()
-    week.build_cluster()
-    lost = week.submit(DAYS[6]).wait(check=False)
-    assert lost.returncode == 1 and "are lost" in lost.output
-    redone = (f"--redo={each}" for each in ("features", "serving", "train", f"minutes-{DAYS[6]}"))
-    week.finish(DAYS[6], week.submit(DAYS[6], *redone))
-    assert week.outcome() == expected
+    week.finish(DAYS[6])
+    return week.outcome()

@@ -118,7 +118,9 @@ class Pods:
 def test_the_manifests_commands_run_a_night_after_every_address_has_changed(applied, tmp_path):
     controllers, nodes = [f"controller-{i}" for i in range(3)], ["node-0", "node-1"]
     example = ROOT / "examples/recurring"
-    Program([sys.executable, example / "generate.py", "logs"], clean_environment(), tmp_path).wait()
+    Program(
+        [sys.executable, example / "generate.py", "logs", "--trips=500"], clean_environment(), tmp_path
+    ).wait()
     (tmp_path / "models").mkdir()
     (submit,) = applied["CronJob", "nightly"]["spec"]["jobTemplate"]["spec"]["template"]["spec"]["containers"]
     night = [
