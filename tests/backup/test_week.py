@@ -46,6 +46,8 @@ class Week:
     def begin(self, day):
         self.slow.touch()
         night = self.submit(day)
+        for step in "features", "serving":
+            night.wait_for_output(f"step {step}")
         self.wait_for_run(day, lambda run: (run["saved_step"] or 0) > 20)
         return night
 
