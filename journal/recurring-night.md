@@ -18,6 +18,9 @@
 `python -m tests.faults.recurring` strikes each night at a random moment of a random step. It kills, wipes or pauses a node, kills the controller or every machine, or cancels the job.
 It compares exit codes, published files and each night's weights with a calm run's. Each version of the table is read three ways, and compared with a Polars model of the files.
 
+With seed 0 and 500 trips a day, all were equal, on a disk and in SeaweedFS, at a load of 25 to 150. Two nights were rejected, as in the calm run.
+The 60 faults were 16 pauses, 12 losses of the controller, 12 of every machine, 10 wipes, 7 cancels and 3 kills. A struck node is chosen at random, so it is not always the program's.
+
 ## CPU
 
 `benchmarks/preprocessing/second_night.py 300000 --on-time`, at a load of 25 to 57 on 32 cores. It counts every process, up to the end of the features.
