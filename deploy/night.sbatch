@@ -6,4 +6,4 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-exec drumline slurm --backup backup --series minutes --key "minutes-$1" night.py -- "$1" logs trips models --no-keep
+exec drumline slurm --backup backup --series minutes --key "minutes-$1" night.py -- "$1" logs trips models

@@ -11,7 +11,7 @@
 | Is there a table yet? | Ask `deltalake`, append no rows each night, or catch the reader's error | The error, which is now also a `FileNotFoundError`. The library has credentials of its own, and a plain `InputError` could be an outage |
 
 **Kept rows cost one kind of recovery.** The troubled week loses every machine in mid-training, and expects a plain retry to go on from the backup. With kept features that retry failed, loudly, since they are in no backup.
-`--redo` from the features gives the same model, and a test shows it. The example has `--no-keep` for Slurm, where each allocation is a new cluster, and that night of the week uses it.
+`--redo` from the features gives the same model, and a test shows it. The example first kept by default, and that night of the week opted out, which an independent check (a model) judged a weaker test. Now keeping is the option, `--keep`, and the whole week runs the default.
 
 ## Thirty nights
 

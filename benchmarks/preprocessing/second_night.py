@@ -24,7 +24,7 @@ TURNS = 3
 def night(folder, number, what):
     day, own = f"2027-01-{number:02}", [psutil.Process().pid]
     began, used = time.monotonic(), cpu_seconds(own)
-    cli("submit", folder / "night.py", "--", day, folder / "logs", folder / "trips", folder)
+    cli("submit", folder / "night.py", "--", day, folder / "logs", folder / "trips", folder, "--keep")
     print(f"{what}: CPU {cpu_seconds(own) - used:.1f} s, wall {time.monotonic() - began:.1f} s", flush=True)
 
 

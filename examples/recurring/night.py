@@ -27,7 +27,9 @@ parser.add_argument("table", help="a folder or an S3 URL")
 parser.add_argument("models", type=Path)
 parser.add_argument("--window", type=int, default=28, help="in days")
 parser.add_argument("--workers", type=int, default=2)
-parser.add_argument("--no-keep", action="store_true", help="for a cluster that may not outlast the night")
+# It saves most of the features' cost. It is off since kept rows are in no backup, so a night that loses its
+# whole cluster needs --redo. Pass it where features are dear. See journal/recurring-night.md.
+parser.add_argument("--keep", action="store_true", help="make only the changed days' features")
 args = parser.parse_args()
 name = f"minutes-{args.day}"
 
@@ -89,7 +91,7 @@ def features():
     sent, made = dict(newest.collect().rows()), {}
     for day in days:
         rows, kept = features_of(trips.filter(day=day)), f"{FEATURES}/{day}/{sent[day]}"
-        made[day] = rows if args.no_keep else dl.later(rows.keep, kept, days=3, exists="reuse")
+        made[day] = dl.later(rows.keep, kept, days=3, exists="reuse") if args.keep else rows
     return made
 
 

@@ -6,7 +6,7 @@ from tests.backup.test_week import DAYS, EXAMPLE, Week
 def test_a_night_that_is_begun_again_from_its_features_has_the_same_model(make_cluster, tmp_path):
     logs, day = tmp_path / "logs", DAYS[0]
     make_cluster(up=False).run(EXAMPLE / "generate.py", logs)
-    clean, week = (Week(make_cluster, tmp_path / name, logs) for name in ("clean", "troubled"))
+    clean, week = (Week(make_cluster, tmp_path / name, logs, "--keep") for name in ("clean", "troubled"))
     clean_night = clean.submit(day)
     week.lose_every_machine(day)
     lost = week.submit(day).wait(check=False)

@@ -19,8 +19,8 @@ URGENT = "import drumline as dl; print(dl.train(lambda gang: gang.rank, workers=
 
 
 class Week:
-    def __init__(self, make_cluster, root, logs):
-        self._make_cluster, self._logs = make_cluster, logs
+    def __init__(self, make_cluster, root, logs, *flags):
+        self._make_cluster, self._logs, self._flags = make_cluster, logs, flags
         self.models, self.backup, self.slow = root / "models", root / "backup", root / "slow"
         self.table = root / "trips"
         self.models.mkdir(parents=True)
@@ -38,9 +38,7 @@ class Week:
 
     def submit(self, day, *more):
         options = "--series=minutes", f"--key=minutes-{day}", "--timeout=10m", f"--env=SLOW={self.slow}"
-        arguments = day, self._logs, self.table, self.models, "--window=2"
-        if day == DAYS[3]:  # That night outlasts its cluster, and kept rows are in no backup.
-            arguments += ("--no-keep",)
+        arguments = day, self._logs, self.table, self.models, "--window=2", *self._flags
         return self.cluster.start_cli("submit", *options, *more, self._program, "--", *arguments)
 
     def begin(self, day):

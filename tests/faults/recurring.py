@@ -65,7 +65,7 @@ class Nights:
         self.codes[day], self.outputs[day] = code, night.output
 
     def submit(self, day, *options):
-        words = EXAMPLE / "night.py", "--", day, self._logs, self._table, "models", *self._flags
+        words = EXAMPLE / "night.py", "--", day, self._logs, self._table, "models", "--keep", *self._flags
         variables = (f"--env={name}={value}" for name, value in self._env.items())
         return self.cluster.start_cli(
             "submit", "--series=minutes", f"--key={day}", *variables, *options, *words
