@@ -1,8 +1,5 @@
 """Wrong results and failures of the training loop that docs/known-issues.md lists."""
 
-import zlib
-from dataclasses import dataclass
-
 import polars as pl
 import pytest
 
@@ -33,42 +30,21 @@ def test_other_workers_are_not_refused_for_the_last_loss():
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
 
 
-@dataclass(frozen=True)
-class Huber:
-    delta: int
-
-
-def by_pattern(loss):
-    match loss:
-        case Huber(first):
-            return first
-
-
-UNNAMED_READS = {
-    "a pattern": by_pattern,
-    "a comparison": lambda loss: loss == Huber(1),
-    "a format": lambda loss: zlib.crc32(f"{loss}".encode()),
-}
-
-
 @known("the loop's code does not name the value", raises=pytest.fail.Exception)
-@pytest.mark.parametrize("way", UNNAMED_READS)
-def test_an_edit_is_refused_however_the_loop_reads_it(way):
-    read = UNNAMED_READS[way]
-
-    def fit(gang, epochs, loss):
-        total = 0
+def test_an_edit_that_only_a_query_names_is_refused():
+    def fit(gang, epochs, cut):
+        total, lookup = 0, pl.select(x=cut)  # noqa: F841
         for epoch in gang.epochs(epochs):
             for _ in epoch.batches(60):
-                total += read(loss)
+                total += pl.sql("select x from lookup", eager=True).item()
         return total
 
-    train(lambda gang: fit(gang, 1, Huber(1)), way, 1)
-    with pytest.raises(dl.ResumeError, match="delta was 1"):
-        train(lambda gang: fit(gang, 2, Huber(5)), way, 1, resume=True)
+    train(lambda gang: fit(gang, 1, 1), "lookup", 1)
+    with pytest.raises(dl.ResumeError, match="lookup"):
+        train(lambda gang: fit(gang, 2, 5), "lookup", 1, resume=True)
 
 
-@known("the loop's code does not read the variable")
+@known("the loop's code does not read the variable", raises=dl.TaskError)
 def test_a_variable_that_only_a_query_names_is_restored():
     def fit(gang):
         total, last = 0, pl.select(step=0)

@@ -22,13 +22,28 @@ from drumline.training.member.set_up.record import Record
 # as `.name`, a function's result as its code, a call's as `(code, offset)`, or a node of the record.
 Places = frozenset[Hashable]
 _NONE: Places = frozenset()
-# These read no attribute, and at most pass on what they are given.
-_PASSING = {"enumerate", "zip", "iter", "next", "reversed", "list", "tuple", "dict", "len", "id", "type"}
-_PASSING |= {"isinstance", "hasattr", "callable", "super", ".values", ".items", ".get", ".pop"}
+# These read no attribute. The first return a number or a flag, and the others pass on what they are given.
+_ASKING = {"len", "id", "isinstance", "hasattr", "callable"}
+_PASSING = {"enumerate", "zip", "iter", "next", "reversed", "list", "tuple", "dict", "type", "super"}
+_PASSING |= {".values", ".items", ".get", ".pop"}
 _ADDING = (".append", ".extend", ".insert")
 _BOUND = ("func", "__func__", "__self__")
 _CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
 _JOINING = ("BUILD_", "LIST_", "SET_", "DICT_", "MAP_", "BINARY_", "CALL_INTRINSIC", "MAKE_FUNCTION")
+# These look into no operand, or only by a method that a class must define itself. Any other may read all of
+# its operands, as `==`, a format, a pattern and a hash do to a dataclass.
+_BLIND: tuple[str, ...] = ("NOP", "NOT_TAKEN", "RESUME", "JUMP", "POP_", "PUSH_", "LOAD_", "DELETE_", "COPY")
+_BLIND += ("SWAP", "RETURN_", "YIELD_", "SEND", "END_", "GET_", "FOR_ITER", "UNPACK_", "IMPORT_", "IS_OP")
+_BLIND += ("TO_BOOL", "UNARY_", "BEFORE_", "WITH_", "RERAISE", "CHECK_", "CLEANUP_", "STORE_ATTR", "LIST_")
+_BLIND += ("BUILD_LIST", "BUILD_TUPLE", "BUILD_CONST_KEY_MAP", "BUILD_SLICE", "BUILD_STRING", "KW_NAMES")
+_BLIND += (
+    "BINARY_SLICE",
+    "STORE_SLICE",
+    "CALL_INTRINSIC",
+    "MAKE_FUNCTION",
+    "SET_FUNCTION_ATTRIBUTE",
+    "DICT_",
+)
 _PLAIN_HOLDERS = ("builtins", "types", "argparse", "abc", "typing")
 # These call, copy, print or store a model, and act on no setting that its own class adds. Any other may.
 _KNOWN_LIBRARIES = {"drumline", "builtins", "copy", "pickle", "_pickle", "joblib", "logging", "numpy"}
@@ -72,6 +87,7 @@ class HandedOver:
         self._record = record
         self._sources: dict[Hashable, set[Hashable]] = defaultdict(set)
         self._calls: list[_Call] = []
+        self._operands: set[Hashable] = set()  # What the interpreter's own code may read whole.
         self._methods: set[int] = set()
         for index, node in enumerate(record.nodes):
             self._note_edges(index, frames)
@@ -89,9 +105,10 @@ class HandedOver:
             given[is_known := packages <= _KNOWN_LIBRARIES].update(self._held_by_library(index))
             if not is_known:  # Its methods may pass `self` on.
                 given[False].add(index)
-        size = -1
+        size, harmless = -1, _ASKING | _PASSING
         while size != (size := sum(map(len, self._sources.values()))):
-            foreign = [call for call in self._calls if not (self._enter(call) or call.callee & _PASSING)]
+            foreign = [call for call in self._calls if not (self._enter(call) or call.callee & harmless)]
+        given[True] |= self._operands
         for call in foreign:
             given[self._is_known(call.callee)].update(call.spread, *call.positional, *call.named.values())
         return self._below(given[True], opens_models=False) | self._below(given[False], opens_models=True)
@@ -278,11 +295,14 @@ class HandedOver:
             self._calls.append(_Call(callee, [], {}, _NONE.union(*given), result))
             return
         named = {name: given.pop() for name in reversed(names)}
+        if not callee.isdisjoint((".get", ".pop")):  # These hash their key.
+            self._operands.update(*given[:1])
         self._calls.append(_Call(callee, given, named, _NONE, result))
 
     def _run(self, code: CodeType, each: dis.Instruction, stack: list[Places], constant: Any) -> None:
         name, top = each.opname, stack[-1] if stack else _NONE
         effect = dis.stack_effect(each.opcode, each.arg, jump=False)
+        self._operands.update(*_looked_into(each, stack, effect))
         if each.opcode in dis.haslocal or each.opcode in dis.hasfree:
             variables = each.argval if type(each.argval) is tuple else (each.argval,)
             for action, variable in zip(re.findall("LOAD|STORE", name), variables, strict=False):
@@ -318,6 +338,17 @@ class HandedOver:
         elif name.startswith(_JOINING):
             first = len(stack) + effect - 1
             stack[first:] = [_NONE.union(*stack[first:])]
+
+
+def _looked_into(each: dis.Instruction, stack: list[Places], effect: int) -> list[Places]:
+    """The operands that an instruction may read whole. Of a mapping's entry, that is the key."""
+    if each.opname.startswith(_BLIND) or each.opcode in dis.haslocal or each.opcode in dis.hasfree:
+        return []
+    if each.opname in ("BINARY_SUBSCR", "STORE_SUBSCR") or each.argrepr == "[]":
+        return stack[-1:]
+    leaves_one = not each.opname.startswith(("STORE_", "RAISE_", "MAP_ADD", "SET_"))
+    operands = stack[max(len(stack) + effect - leaves_one, 0) :]
+    return operands[::2] if each.opname in ("BUILD_MAP", "MAP_ADD") else operands
 
 
 def _owners(places: Places) -> Places:

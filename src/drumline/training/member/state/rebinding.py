@@ -72,6 +72,9 @@ class Holders:
             )
         return rivals[0][1] if rivals else last
 
+    def variables(self) -> list[tuple[FrameType, str]]:
+        return [(read.args[0], key) for read, key in self._places if read.func is read_variables]
+
     @property
     def may_part(self) -> bool:
         """True until two holders of its name have been seen to hold different objects."""

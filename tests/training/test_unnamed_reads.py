@@ -1,0 +1,141 @@
+"""What the loop reads without naming it is never an edited or a stale value that passes in silence."""
+
+import sys
+import weakref
+import zlib
+from dataclasses import dataclass
+
+import numpy as np
+import polars as pl
+import pytest
+
+import drumline as dl
+from tests.training.programs import crash_once_saved
+
+pytestmark = pytest.mark.usefixtures("connected")
+
+
+def train(fit, name, **options):
+    return dl.train(fit, dl.range(120), workers=1, name=name, checkpoint_every=4, **options).values[0]
+
+
+@dataclass(frozen=True)
+class Huber:
+    delta: int
+
+
+def by_pattern(loss):
+    match loss:
+        case Huber(first):
+            return first
+
+
+WHOLE_READS = {
+    "a pattern": by_pattern,
+    "a comparison": lambda loss: loss == Huber(1),
+    "a search": lambda loss: loss in [Huber(1)],
+    "a format": lambda loss: zlib.crc32(f"{loss}".encode()),
+    "an operator": lambda loss: zlib.crc32(b"%a" % loss),
+    "a key": lambda loss: {Huber(1): 1, Huber(5): 2}[loss],
+    "a key with a default": lambda loss: {Huber(1): 1}.get(loss, 2),
+    "a set": lambda loss: len({loss, Huber(1)}),
+}
+
+
+def resume_with(read, name):
+    def fit(gang, epochs, loss):
+        total = 0
+        for epoch in gang.epochs(epochs):
+            for _ in epoch.batches(60):
+                total += read(loss)
+        return total
+
+    train(lambda gang: fit(gang, 1, Huber(1)), name)
+    return train(lambda gang: fit(gang, 2, Huber(5)), name, resume=True)
+
+
+@pytest.mark.parametrize("way", WHOLE_READS)
+def test_an_edit_is_refused_however_the_loop_reads_its_holder(way):
+    with pytest.raises(dl.ResumeError, match="delta was 1"):
+        resume_with(WHOLE_READS[way], way)
+
+
+def test_an_object_that_is_only_passed_on_is_not_read():
+    def passes_on(loss):
+        held = {"loss": loss, str(1): [loss]}
+        first, _ = held["loss"], None
+        return 1 if first is not None and first and len(held) == 2 else 0
+
+    assert resume_with(passes_on, "passed on") == 4
+
+
+def from_frame(name):
+    return sys._getframe(1).f_locals[name]
+
+
+def in_the_batch_loop(gang):
+    total, last = 0, pl.select(step=0)
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(10):
+            crash_once_saved(gang, "in_the_batch_loop", 4)
+            total += pl.sql("select step from last", eager=True).item()
+            last = pl.select(step=gang.step)  # noqa: F841
+
+
+def below_the_batch_loop(gang):
+    total, last = 0, 0
+    for epoch in gang.epochs(2):
+        for _ in epoch.batches(40):
+            crash_once_saved(gang, "below_the_batch_loop", 4)
+            total += from_frame("last")
+        last = gang.step  # noqa: F841
+
+
+def in_a_helper(gang):
+    def run(batches):
+        total, last = 0, 0
+        while next(batches, None) is not None:
+            crash_once_saved(gang, "in_a_helper", 4)
+            total += from_frame("last")
+            last = gang.step  # noqa: F841
+
+    for epoch in gang.epochs(1):
+        run(epoch.batches(10))
+
+
+@pytest.mark.parametrize("fit", [in_the_batch_loop, below_the_batch_loop, in_a_helper])
+def test_a_variable_that_no_checkpoint_holds_has_no_stale_value(fit):
+    with pytest.raises(dl.TaskError, match=r"no checkpoint holds last|'last' was not found"):
+        train(fit, fit.__name__)
+
+
+def test_a_query_reads_what_the_restart_has_made_again():
+    def fit(gang):
+        total, fixed, of_step = 0, pl.select(a=1), None
+        for epoch in gang.epochs(2):
+            of_epoch = pl.select(b=10 * epoch.index)  # noqa: F841
+            for _ in epoch.batches(40):
+                crash_once_saved(gang, "again", 4)
+                total += pl.sql("select a + b from fixed cross join of_epoch", eager=True).item()
+                of_step = pl.select(c=100)  # noqa: F841
+                total += pl.sql("select c from of_step", eager=True).item()
+        fixed = None  # noqa: F841
+        return total, gang.generation
+
+    assert train(fit, "again") == (636, 1)
+
+
+def test_such_a_variables_old_value_lives_until_it_is_assigned():
+    def fit(gang):
+        held, seen = np.zeros(1), []
+        sys.watched = weakref.ref(held)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(15):
+                crash_once_saved(gang, "lives", 4)
+                if gang.step == 7:
+                    held = None
+                seen.append(sys.watched() is not None)
+        return seen
+
+    seen = train(fit, "lives")
+    assert all(seen[:6]) and not seen[-1]
