@@ -4,6 +4,7 @@ import sys
 import weakref
 import zlib
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import polars as pl
@@ -139,3 +140,30 @@ def test_such_a_variables_old_value_lives_until_it_is_assigned():
 
     seen = train(fit, "lives")
     assert all(seen[:6]) and not seen[-1]
+
+
+def keeping_the_best(gang, epochs, crashes=None):
+    best, model = np.zeros(1), {"rate": np.zeros(1)}
+    gang.track(best=best, model=model)
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(40):
+            if crashes:
+                crash_once_saved(gang, crashes, 4)
+            if gang.step == 2:
+                best, model = np.ones(1), {"rate": np.ones(2)}
+
+
+def assert_has_the_best(name):
+    state = dl.load_checkpoint(name).state
+    assert (state["best"].tolist(), state["model"]["rate"].tolist()) == ([1], [1, 1])
+
+
+def test_a_restart_keeps_a_tracked_value_that_the_loop_only_assigns():
+    train(lambda gang: keeping_the_best(gang, 3, "assigned"), "assigned")
+    assert_has_the_best("assigned")
+
+
+def test_a_resume_keeps_it_too():
+    for epochs in 1, 2, 3:
+        train(partial(keeping_the_best, epochs=epochs), "extended", resume=epochs > 1)
+        assert_has_the_best("extended")

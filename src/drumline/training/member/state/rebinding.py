@@ -75,6 +75,11 @@ class Holders:
     def variables(self) -> list[tuple[FrameType, str]]:
         return [(read.args[0], key) for read, key in self._places if read.func is read_variables]
 
+    def rebound_to(self, obj: object) -> dict[tuple[FrameType, str], Any]:
+        """The variables that hold `obj`, unless that is the first object."""
+        held = {} if obj is self.first else {at: read_variables(at[0]).get(at[1]) for at in self.variables()}
+        return {at: value for at, value in held.items() if value is obj}
+
     @property
     def may_part(self) -> bool:
         """True until two holders of its name have been seen to hold different objects."""
