@@ -30,6 +30,22 @@ A restart by choice can end a run whose state does not come back, or change a to
 So a replica of the first team must once have agreed with its twin. It may use leases without slots, so a full cluster is no obstacle.
 The price is that a gang which can have no replica, such as one with tables or one that appends to a log in each step, tries no layouts.
 
+### The evidence outlasts the check
+
+At a host load of 150, a gang had not left a node that was eight times slower after 60 s. A trace at a load of 100 showed one cause. On one host the check starts the relays, which begins the spells anew.
+And through relays the slow node's turn read about 45 ms, where it had read 80, so the same layout promised 0.71 to 0.78 of the step, and needed 0.70. Only spans of 8 s let it through.
+
+The policy now keeps the two forecasts that asked for the check, if a node was twice as slow as usual. It acts on them once the check has passed, if the last two spells still show that node slow, and the gang and the room are the same. They expire when the next check is due.
+
+| Seconds from the check's end to the order to restart | Before | Now |
+|---|---|---|
+| Simulator, ten seeds, with a check of 2, 4 and 21 s | 7, 5, 0 | 1, 0, 0 |
+| The throttled node of `test_moves.py`, in four alternate pairs, at loads of 18 to 180 | 12.9, 5.5, 6.1, 27.7 | 1.2, 0.9, 0.9, 2.5 |
+
+The first choice (7 to 19 s in those runs) and the check itself (2 to 8 s) take as long as before, and both grow with the load.
+Keeping the evidence across hosts too only changed the course of one simulated night, and no spells are lost there, so it is not done.
+We did not try to begin the check while the evidence gathers: that would put a gang on relays for good before any layout is known to gain.
+
 ### Teams in halves
 
 A team moves whole, and the relays' trees are fixed for a generation. To split one live would change every relay's tree between two calls, and we did not build that.

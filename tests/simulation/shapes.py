@@ -14,6 +14,7 @@ from drumline.protocol.move_messages import Offer
 from drumline.training.driver.replicas.timing import FIRST_WAIT_S, LEAST_GAIN, Backoff, Times
 from drumline.training.driver.shape.forecast import Limits, Seat
 from drumline.training.driver.shape.policy import Check, Outlook, Policy, Replace, Teams, Tell
+from drumline.training.driver.shape.spells import Spells
 from tests.simulation.world import require
 
 NIGHT_S, RACE_S, DRAWS = 13 * 3600, 5, 24
@@ -38,6 +39,7 @@ class Setting:
     is_one_host: bool = False
     run_s: float = NIGHT_S
     own_code: float = 1  # Rank 0's work, over the others'.
+    check_s: float = 0  # If set, a check takes so long, and first starts the relays, as on one host.
 
 
 SETTINGS = {
@@ -60,6 +62,7 @@ class Night:
         self.drift = np.zeros(setting.nodes + 1)  # The last is the whole fleet's.
         self.policy = Policy(Limits(1, setting.most, setting.fewest))
         self.now_s, self.steps_s, self.restarts, self.races, self.told = 0, [], [], 0, []
+        self.checked_at_s = None  # When the check that is under way will pass.
         first = [self.nodes[each] for each in np.argsort(self.samples())[: setting.first_nodes]]
         self.begin(Counter(first[rank % len(first)] for rank in range(setting.workers)))
 
@@ -150,6 +153,10 @@ class Night:
         free = [t for t in self.times if t not in self.racing and self.now_s >= self.backoffs[t].until_s]
         teams = Teams(self.times, free, [each[1] for each in self.racing.values()], True, not it.is_one_host)
         teams = teams._replace(resting=[t for t in self.times.keys() - self.racing.keys() if t not in free])
+        if self.checked_at_s == self.now_s:
+            self.policy.is_checked, self.checked_at_s = True, None
+        elif self.checked_at_s:
+            teams = teams._replace(racing=[*teams.racing, True])
         for order in self.policy.look(outlook, list(self.seats), teams):
             self.perform(order)
         if self.policy.restart_for:
@@ -165,6 +172,8 @@ class Night:
                 if self.now_s < self.backoffs[team].until_s:
                     self.backoffs[team] = Backoff(FIRST_WAIT_S)
                 self.racing[team], self.races = (node, is_mild, self.now_s + RACE_S), self.races + 1
+            case Check() if self.setting.check_s:
+                self.policy.spells, self.checked_at_s = Spells(), self.now_s + self.setting.check_s
             case Check():
                 self.policy.is_checked = True
             case Tell(kind, text):

@@ -91,6 +91,35 @@ def test_no_figures_make_it_raise_or_wish_for_another_count_of_ranks(seed):
                 )
 
 
+def being_checked(seed, check_s):
+    """No other node has room for all the ranks of n0, which has become slow."""
+    gang = night("one host", seed, nodes=3, first_nodes=3, most=1, check_s=check_s, **STILL).run_until(5)
+    gang.slowness[0] = 8
+    while not gang.checked_at_s and gang.now_s < 30:
+        gang.second()
+    assert gang.checked_at_s and not gang.restarts
+    return gang
+
+
+@pytest.mark.parametrize("check_s", [2, 4, 21])
+@pytest.mark.parametrize("seed", range(3))
+def test_it_leaves_a_gravely_slow_node_as_soon_as_the_check_has_passed(seed, check_s):
+    gang = being_checked(seed, check_s)
+    gang.run_until(gang.checked_at_s + 1)
+    assert len(gang.restarts) == 1 and "n0" not in gang.shape
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_stays_if_the_node_recovers_during_the_check(seed):
+    gang = being_checked(seed, 4)
+    gang.slowness[0] = 1
+    assert not gang.run_until(120).restarts and gang.policy.is_checked
+
+
+def test_it_stays_if_the_check_never_passes():
+    assert not being_checked(0, 1000).run_until(60).restarts
+
+
 def test_a_short_run_cannot_afford_a_restart():
     assert not night("light steps", run_s=600).run_until(590).restarts
 

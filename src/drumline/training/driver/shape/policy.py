@@ -94,6 +94,17 @@ class Trial:
     spells: int = TRIAL_SPELLS
 
 
+class Case(NamedTuple):
+    """The evidence for a layout that leaves a far slower node, kept while a replica is checked."""
+
+    node: str
+    shape: dict[str, int]
+    earlier: Forecast
+    later: Forecast
+    to_beat: float
+    span: int
+
+
 class Policy:
     """Outlives the generations. `wish` and `most` are its standing orders, and `look` gives the others."""
 
@@ -112,6 +123,7 @@ class Policy:
         self._raced: dict[int, Pace] = {}  # By team, the standing of its new node if the race is a tie.
         self._mild: set[int] = set()  # The teams whose move would change the step little.
         self._checks = Backoff(CHECK_AGAIN_S)
+        self._case: Case | None = None
         self._out: list[Order] = []
 
     def begin(self, least: int, sharing: int) -> None:
@@ -120,7 +132,7 @@ class Policy:
         if (trial := self._trial) and not self.restart_for:
             self.spent_s += self._now.restart_s * (trial.most == trial.home[1])
             self.most, self._trial = trial.home[1], None
-        self.spells, self.restart_for, self._seats = Spells(), "", ()
+        self.spells, self.restart_for, self._seats, self._case = Spells(), "", (), None
 
     def on_race_lost(self, team: int, node: str, slowness: float) -> None:
         """`slowness` is the new replica's turn over its twin's."""
@@ -178,6 +190,8 @@ class Policy:
                 if all(_is_slow(each, node, FAR_SLOWER) for each in (earlier, later)):
                     self._note(node, later)
             if self._consider(earlier, later, span, teams):
+                return
+            if span == 1 and self._resume_case((earlier, later), teams):
                 return
         is_busy = bool(teams.racing or teams.spare_rows or self._trial)
         is_busy = is_busy or count < 1.5 * self._trial_spells  # Layouts go first.
@@ -284,18 +298,33 @@ class Policy:
             fitting = [t for t, seat in enumerate(self._seats) if node in later.free_for(seat, later.shape)]
             if fitting and node not in later.shape and node not in self._ledger.standings():
                 return any(self._replace({t: node}, later, True, teams) for t in fitting if t in teams.free)
+        worst = max(later.shape, key=lambda node: later.turn_s(node, later.shape[node]))
         if not self.is_checked:
             if is_due := self._now.now_s >= self._checks.until_s:
                 self._checks.begin(self._now.now_s)
+                # Across hosts the relays run already, so the spells outlast a check.
+                is_kept = _is_slow(later, worst, FAR_SLOWER) and not later.spans_hosts
+                self._case = Case(worst, shape, earlier, later, to_beat, span) if is_kept else None
                 self._out.append(Check(f"it may be faster on {self._describe(shape, later)}"))
             return is_due
         for node in later.shape:
             self._note(node, later)
         self._begin_trial(shape, self.most, later, 0, span)
-        worst = max(later.shape, key=lambda node: later.turn_s(node, later.shape[node]))
         because = f", because {_cause(later, worst)}" if _is_slow(later, worst) else ""
         self._order_restart(shape, later, f"it tries {self._describe(shape, later)}{because}")
         return True
+
+    def _resume_case(self, recent: Sequence[Forecast], teams: Teams) -> bool:
+        """On one host a check starts the relays, and so the spells anew. Two show that the case stands."""
+        if self._now.now_s >= self._checks.until_s:
+            self._case = None
+        if not (case := self._case) or not self.is_checked or teams.racing or self._trial:
+            return False
+        rooms = case.later.rooms(case.shape)
+        return all(
+            now.shape == case.later.shape and now.rooms(case.shape) == rooms and _is_slow(now, case.node)
+            for now in recent
+        ) and self._try_layout(case.earlier, case.later, case.to_beat, case.span, teams)
 
     def _try_width(self, now: Forecast) -> None:
         """No forecast knows what helpers cost, so it tries twice as many and half as many."""
