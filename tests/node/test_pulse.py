@@ -161,6 +161,16 @@ def test_the_leader_waits_longer_for_a_neighbour_that_waits_for_its_host():
     assert dead(bench) == ["n1", "n2", "n3"]
 
 
+def test_a_node_behind_a_link_is_borne_as_long_as_one_on_another_host():
+    bench = Bench()
+    bench.machine.see_links_with(lambda peer: peer == bench.nodes["n1"].peer)
+    bench.nodes["n1"].is_silent = bench.nodes["n2"].is_silent = True
+    bench.wait(3.5)
+    assert dead(bench) == ["n2"]
+    bench.wait(0.5)
+    assert dead(bench) == ["n1", "n2"]
+
+
 def test_a_process_that_wants_a_core_is_held_up_and_a_paused_one_is_not():
     with subprocess.Popen(["sh", "-c", "while :; do :; done"]) as process:
         try:

@@ -127,6 +127,9 @@ class Controller:
     def see_neighbours_with(self, is_held_up: Callable[[int], bool]) -> None:
         self._membership.is_held_up = is_held_up
 
+    def see_links_with(self, crosses_link: Callable[[int], bool]) -> None:
+        self._membership.crosses_link = crosses_link
+
     def last_words(self, error: Exception) -> dict[str, bytes | None]:
         """What to write once `handle` has raised this. Nothing, if it was at work for nobody."""
         record = blame.record_of(error, self._state.term)

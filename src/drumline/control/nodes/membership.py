@@ -107,6 +107,7 @@ class Membership:
         self.splits = Splits(outbox, records)
         self._first_peers = Peers(each.info for each in self.expected.values())
         self.is_held_up: Callable[[int], bool] = lambda pid: False  # For a node on the leader's own host.
+        self.crosses_link: Callable[[int], bool] = lambda peer: False  # As a container's connection does.
         self._longest_gap_s = 0.0
         crowds = Counter(record.info.host for record in self.expected.values()).values()
         self._report_wait_s = REPORT_WAIT_S + SILENCE_PER_NEIGHBOUR_S * max(crowds, default=0)
@@ -399,7 +400,7 @@ class Membership:
             excess_s = self._outbox.now - member.heard_at - self._silence_limit_s
             if excess_s <= 0:
                 break
-            if self._is_afar(id):
+            if self._is_afar(id) or self.crosses_link(member.peer):  # A link's queue can delay it.
                 excess_s -= max(LEASED_SILENCE_S - self._silence_limit_s, 0)
             if (excess_s := excess_s - self._allowance_s(member)) > 0 and not self._excuse(member, excess_s):
                 overdue.append(id)
