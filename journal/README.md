@@ -125,6 +125,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Questions about the step that only real machines answer](step-on-machines.md)
 - [The step between machines, against its floor](the-steps-floor.md)
 - [A step between machines, hop by hop](hops.md)
+- [One hour of the night on 48 machines](the-hour.md)
 - [What a member's step costs, and what exists once](member-tidying.md)
 - [A step pays only for what it uses](step-listeners.md)
 - [One meaning for "piece", "replica" and "copy"](one-name-each.md)

@@ -108,7 +108,7 @@ def test_the_page_shows_the_run_as_text_and_loads_nothing_from_elsewhere(link, p
     page.on("pageerror", lambda error: errors.append(error))
     page.goto(link[0].strip())
     expect(page.locator("#gangs a")).to_have_text(f"r1 {NAME}")
-    expect(page.locator("#plots")).to_contain_text("<b>loss</b>: 0.")
+    expect(page.locator("#plots")).to_contain_text(re.compile(r"<b>loss</b>: ≈?0\."))
     expect(page.locator("#plots")).to_contain_text("broken: NaN")
     expect(page.locator("#gangs tbody")).to_contain_text(re.compile(r"\d{4}-\d\d-\d\d .* of 1,000,000.*\d h"))
     expect(page.locator("#timeline circle").first).to_be_attached()
