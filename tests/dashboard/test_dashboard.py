@@ -183,7 +183,7 @@ def test_a_failed_job_shows_its_traceback_and_log_and_its_run_can_be_compared(li
     expect(page.locator("#plots")).to_contain_text("<b>loss</b>: NaN")
     expect(page.locator("#plots .not-finite")).to_have_count(1)
     page.locator("[data-compare=r1]").click()
-    expect(page.locator("#plots")).to_contain_text("<b>loss</b>: NaN 0.")
+    expect(page.locator("#plots")).to_contain_text(re.compile(r"<b>loss</b>: NaN ≈?0\."))
     page.reload()
     expect(page.locator("#compared")).to_contain_text(f"failing ■ r1 {NAME}")
     assert page.locator("img").count() == 0
