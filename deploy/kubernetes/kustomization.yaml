@@ -4,7 +4,7 @@ resources: [controllers.yaml, nodes.yaml, dashboard.yaml, nightly.yaml]
 images:
   - name: drumline
     newName: registry.example.com/drumline
-    newTag: "0.7.0"
+    newTag: "0.8.0"
 configMapGenerator:
   - name: drumline
     literals:

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from drumline.steps.api import *  # noqa: F403
     from drumline.training.api import *  # noqa: F403
 
-__version__ = "0.7.0"
+__version__ = "0.8.0"
 
 # The lightest first, so that a name loads only the layers that it needs.
 _PUBLIC_MODULES = ("errors", "runtime.api", "steps.api", "data.api", "training.api")
