@@ -1,6 +1,6 @@
 # The night at its real size
 
-0.5.0 reached no step on 11.45 TB. This entry has the runs on borrowed machines, each with the question that it was to answer.
+0.5.0 reached no step on 11.45 TB. This entry has the runs on real machines, each with the question that it was to answer.
 The logs are hard-linked copies of four files, so they come from the page cache.
 
 ## The floors of `share`'s machines

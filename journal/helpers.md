@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief has 64 workers. They took 22.5 ms a step where 256 took 11, and [BLAS threads](cores.md) gain little on a small model.
+The main job has 64 workers. They took 22.5 ms a step where 256 took 11, and [BLAS threads](cores.md) gain little on a small model.
 The floor for k slots is the step of k times the workers: 2.3 ms of arithmetic for 2,048 rows, and the same sum.
 
 ## Threads or processes

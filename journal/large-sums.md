@@ -15,7 +15,7 @@ One relay adds, copies and encrypts all of a machine's bytes. For 4 MB among 2 n
 
 Members' own links cost what the relays give. A replica cannot share them, so such a gang could be moved only by a restart, and it would lack the nudges against [lost packets](lost-packets.md).
 Ranks that disagree on a call's size would wait on different transports, unless each long call began with an empty one through the relays. Closing the links for a hand-over takes one more flag. Opening them again needs the driver to say that no replica is left or coming.
-The borrowed machines' tunnels need 37 ms for these bytes, so there the design would pay all that and gain nothing.
+The test machines' tunnels need 37 ms for these bytes, so there the design would pay all that and gain nothing.
 
 Threads keep the protocol, and so all of that. They also dropped the relay's copy of its own part.
 

@@ -113,7 +113,7 @@ was fast, and nothing works around that unless it falls silent.
 
 ## A third round: below one Polars process
 
-These runs are of the `host` size, on 32 idle cores. Before this round, preprocessing took 3.44, 2.93 and 2.82 s, and Polars 2.78, 2.70
+These runs are of the `host` size, on 32 idle cores. Before these changes, preprocessing took 3.44, 2.93 and 2.82 s, and Polars 2.78, 2.70
 and 2.65 s. It used 61 to 72 CPU seconds, so with every core busy it could have taken 1.9 s. That was the roofline for the work as it
 was. The cores stood idle for a third of the time.
 

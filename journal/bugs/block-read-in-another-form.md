@@ -1,6 +1,6 @@
 # A block was read in another form
 
-**Found by** an independent check of the brief's failures at scale (a model).
+**Found by** an independent check of failures at scale (a model).
 
 **How it showed.** One of two machines rebooted while rows were being made. The restarted program trained on 16,362 rows
 that were not in the dataset, and exited with 0.

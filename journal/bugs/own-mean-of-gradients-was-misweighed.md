@@ -1,6 +1,6 @@
 # A loop's own mean of `autograd.grad`'s results was misweighed
 
-**Found by** a developer, who was extending [an earlier fix](debts-went-by-the-gangs-count.md) to `torch.func.grad`.
+**Found** while extending [an earlier fix](debts-went-by-the-gangs-count.md) to `torch.func.grad`.
 
 **How it showed.** A loop added up each batch's gradient times its rows in a variable, and assigned their mean to `.grad`. With a short batch among them, the gang's mean was 3.5% off.
 

@@ -1,6 +1,6 @@
 # Accumulated gradients of `torch.func` misweighed a short batch
 
-**Found by** a developer, as what [an earlier fix](debts-went-by-the-gangs-count.md) left.
+**Found** as what [an earlier fix](debts-went-by-the-gangs-count.md) left.
 
 **How it showed.** If a loop added such gradients to `.grad` over several batches, an epoch's short batch had the wrong weight.
 
