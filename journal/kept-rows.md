@@ -38,7 +38,17 @@ Rows with a `repartition(by=)` that no function has used are refused. A function
 
 ## Measured
 
-[The manual](../docs/keeping.md#speed) has the figures. The aim was a second job's first step within 1.5 s. At a load of 40 on 32 cores it took 2.6, 2.1, 1.6, 2.1, 1.9, 1.4 and 1.7 s.
+`python -m benchmarks.jobs.kept_rows` keeps the nightly job's rows on eight nodes of one 32-core host, and starts a second job of 16 ranks on them.
+With `--gb 2 --times 4`, 17 million rows took 713 MB for each copy. Other work held the host at a load of 40.
+
+| | Seconds |
+|---|---|
+| `keep` of materialized rows | 5.2 to 5.6 |
+| From `dl.kept` to the first step | 1.4 to 2.6 |
+| The same with 20,000 rows from `dl.range` | 0.8 to 1.3 |
+| The sum of one column, which reads all | 1.0 to 1.5 |
+
+The aim was a second job's first step within 1.5 s. At a load of 40 on 32 cores it took 2.6, 2.1, 1.6, 2.1, 1.9, 1.4 and 1.7 s.
 A run on 20,000 generated rows, in turn with the last four, took 1.2, 1.1, 0.8 and 1.3 s. So starting a gang and executors is most of it, and kept rows add 0.4 to 0.9 s at that load.
 
 Of that, opening the name took 13 ms and cutting the splits 2 ms. One process read 80 blocks, 5.1 million rows, in 1.8 s: half in zstd and fresh pages, and a third in waiting for the holder. The rest is encoding the loader's blocks, which any source pays for.

@@ -1,10 +1,9 @@
 """The manual is true: its samples run, its links lead somewhere, and its lists are complete.
 
-A page's `python` blocks run as one program, and `python fragment` blocks need only parse. In the tutorial, a
-`python file=NAME` block is saved, and the `sh` blocks run.
+A page's `python` blocks run as one program. In the tutorial, a `python file=NAME` block is saved, and the
+`sh` blocks run.
 """
 
-import ast
 import re
 import shlex
 import sys
@@ -64,9 +63,13 @@ def test_the_tutorial_runs_from_top_to_bottom(newcomer):
 
 
 @each(PAGES)
-def test_fragments_parse_and_commands_have_the_options_shown(page):
-    for code in blocks(page, "python fragment"):
-        ast.parse(code)
+def test_no_python_block_is_marked_so_that_it_does_not_run(page):
+    marked = re.findall(r"^```py(?!thon$).*", page.read_text(), re.MULTILINE)
+    assert not [info for info in marked if page.name != "tutorial.md" or " file=" not in info]
+
+
+@each(PAGES)
+def test_commands_have_the_options_shown(page):
     for line in re.findall(r"^drumline (.*)", "".join(blocks(page, "sh")), re.MULTILINE):
         command, words = get_command(app), shlex.split(line.rstrip("\\"), comments=True)
         while hasattr(command, "commands"):
@@ -103,4 +106,5 @@ def test_the_architecture_matches_the_folders():
 
 def test_every_metric_is_listed():
     served = re.findall(r"# HELP (\w+)", metrics.render(Status([], [], [], [])).decode())
-    assert set(re.findall(r"`(drumline_\w+)`", (ROOT / "docs/monitoring.md").read_text())) == set(served)
+    listed = re.findall(r"`(drumline_\w+)`", (ROOT / "docs/internals/status.md").read_text())
+    assert set(listed) == set(served)
