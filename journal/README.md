@@ -212,9 +212,9 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 
 - [Sharing slots between gangs, batch work and actors](allocator.md)
 - [When a waiting gang may hold others back](holding-back.md)
-- [Retries and priorities](retries-and-priorities.md)
+- [Retries and priorities](retries-and-priorities.md), [in part](#partly-replaced)
 - [Sharing a cluster: growth, libraries, Slurm and Kubernetes](shared-clusters.md)
-- [Draining a node](draining.md)
+- [Draining a node](draining.md), [in part](#partly-replaced)
 
 ## Controllers and their records
 
@@ -305,3 +305,5 @@ The code of these is gone. Read them to learn why the design lost.
 | [Moving a gang off a slow machine](moving.md) | The guard of files | The trial and the probe, by [replicas](copies.md). When to move, by [the gang's shape](shape.md) |
 | [Second copies of a node's ranks](copies.md) | A replica races its twin | The choice of suspects, by [the gang's shape](shape.md) |
 | [Going on with another size](resizing.md) | Dealing rows to another number of ranks | The rest, by [shared slots](sharing-slots.md) |
+| [Retries and priorities](retries-and-priorities.md) | A retry is the same job, and a lower gang saves before it yields | Starting the program again, by [steps](program-steps.md) |
+| [Draining a node](draining.md) | Moving rows, checkpoints and gangs | Starting a moved program again, by [steps](program-steps.md) |
