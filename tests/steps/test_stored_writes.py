@@ -180,6 +180,48 @@ def test_of_two_appends_in_threads_none_is_lost_in_silence(night):
     assert (night.submit(), night.ids()) in [(0, [0, 1, 2]), (1, [0, 1]), (1, [0, 2]), (1, [0])]
 
 
+OUTLASTING_THREAD = """
+import threading, traceback
+from drumline.data.write.publish import Write
+
+def outlast_the_main_thread():
+    reached.set()
+    main = threading.main_thread().ident
+    while "_shutdown" not in (each.name for each in traceback.extract_stack(sys._current_frames()[main])):
+        time.sleep(0.01)
+
+def write():
+    {first}
+    {call}
+
+reached, real = threading.Event(), Write.{point}
+Write.{point} = lambda *arguments: outlast_the_main_thread() or real(*arguments)
+threading.Thread(target=write).start()
+reached.wait()
+sys.exit(1)
+"""
+OVERWRITE = "plus(1).write_parquet(TABLE, overwrite=True, storage_options=OPTIONS)"
+
+
+@pytest.mark.parametrize("point", ["close", "commit", "clean_up"])
+def test_a_threads_write_comes_to_its_end_though_the_main_thread_has(night, point):
+    night.write(OUTLASTING_THREAD.format(first="", call=OVERWRITE, point=point))
+    assert (night.submit(), night.ids()) == (1, [0, 1]) and "Traceback" not in night.output
+
+
+def test_so_does_its_drop(night):
+    pl.DataFrame({"id": [0]}).write_parquet(night.folder / "days/day=1/0.parquet", mkdir=True)
+    night.write(
+        OUTLASTING_THREAD.format(first="", call="dl.drop_partitions('days', dict(day=[1]))", point="commit")
+    )
+    assert night.submit() == 1 and not [*night.folder.glob("days/*/")]
+
+
+def test_one_that_begins_after_that_is_refused_by_name(night):
+    night.write(OUTLASTING_THREAD.format(first="outlast_the_main_thread()", call=OVERWRITE, point="close"))
+    assert (night.submit(), night.ids()) == (1, [0]) and "the main thread has ended" in night.output
+
+
 # Code that may run again.
 
 

@@ -31,6 +31,7 @@ from drumline.data.materializing import new_prefix
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query
 from drumline.data.stored_plans import StoredPlan, listings_of, versions_of
+from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
 from drumline.data.write.publish import confirm, with_few_keys
 from drumline.data.write.staging import folders_of, for_each
@@ -61,6 +62,7 @@ class Target(NamedTuple):
         return Version(self.folder(), self.options, number)
 
 
+@delaying_exit()
 def write(plan: Plan, target: Target) -> None:
     refuse_in_a_workers_import("write_delta")
     if target.mode not in _MODES:

@@ -7,12 +7,14 @@ from typing import Any, Literal
 
 from drumline.data.files.hive import partition_of
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
+from drumline.data.write.exits import delaying_exit
 from drumline.errors import PlanError
 from drumline.runtime.replay import effects
 from drumline.runtime.session.connecting import current_session
 from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 
+@delaying_exit()
 def drop_partitions(
     table: str | os.PathLike[str],
     partitions: Partitions | Literal["missing"],

@@ -21,6 +21,7 @@ from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import run_query
 from drumline.data.stored_plans import StoredPlan, listings_of, versions_of
 from drumline.data.write import publish
+from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
 from drumline.errors import Error, InputError, ResumeError
 from drumline.runtime.code.serialization import dumps
@@ -49,6 +50,7 @@ class Target(NamedTuple):
         return folder
 
 
+@delaying_exit()
 def write(session: Session, plan: Plan, target: Target) -> None:
     if plan.schema is not None:
         check_keys(target.keys, plan.schema)
