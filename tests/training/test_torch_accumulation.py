@@ -106,6 +106,27 @@ def test_the_slower_of_two_modules_is_refused_without_weights_even_just_after_a_
         run(partial(two_paces, is_weighted=False, name="slower"), name="slower", checkpoint_every=4)
 
 
+def rewrapped(gang):
+    import torch
+
+    from drumline.torch import average_gradients
+
+    layer, gaps = torch.nn.Linear(1, 1), []
+    for epoch in gang.epochs(2):
+        model = torch.nn.Sequential(layer, torch.nn.Identity())
+        for batch in epoch.batches(4):
+            ids = torch.from_numpy(batch["id"].astype("float32"))[:, None]
+            model.zero_grad()
+            model(ids).mean().backward()
+            average_gradients(gang, model)
+            gaps.append(layer.weight.grad.item() - torch.cat(gang.all_gather(ids)).mean().item())
+    return gaps
+
+
+def test_a_new_container_may_add_layers_that_have_no_parameters():
+    assert run(rewrapped).values[0] == pytest.approx([0] * 6, abs=1e-5)
+
+
 def every_other(gang, way, scale=lambda gang: gang.batch_weight, skips_empty=False, began_in=None):
     """Its gradient is NaN for a batch without rows."""
     import torch

@@ -69,7 +69,7 @@ def refuse_nan(parameters: Iterable[torch.Tensor]) -> None:
 
 def _mark(module: torch.nn.Module, window: int) -> int:
     """Return the window of its last averaging. A container that is made anew goes by what it holds."""
-    children = list(module.children())
+    children = [each for each in module.children() if next(each.parameters(), None) is not None]
     is_container = not list(module.parameters(recurse=False))
     of_children = min((vars(each).get(WINDOW, 0) for each in children), default=0) if is_container else 0
     last: int = max(vars(module).get(WINDOW, 0), of_children)
