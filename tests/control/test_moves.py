@@ -1,6 +1,7 @@
 """Spare copies of a gang's ranks: what they hold, how they end, and how they stand in for members."""
 
 import pytest
+from msgspec.structs import replace
 
 from drumline.control.runs.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
@@ -46,6 +47,18 @@ def test_a_gang_is_offered_its_own_slots_and_the_free_ones():
     (other := gang.bench.program()).admit(other.open_run(6, "other")).result()
     assert sum(offer.slots for offer in gang.program.call(Survey(admission))) == 4
     assert not any(gang.program.call(own).values())
+
+
+def test_a_new_leader_answers_a_gang_whose_nodes_took_its_slots_back_meanwhile():
+    gang = Copied()
+    for node in gang.bench.nodes.values():
+        node.leases = [replace(lease, slots=0) for lease in node.leases]
+    gang.bench.restart_controller()
+    gang.program.reconnect()
+    admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None)
+    assert [offer.slots for offer in gang.program.call(Survey(admission))] == [2] * 5
+    assert tuple(lease.rank for lease in gang.add()) == gang.ranks
+    gang.program.commit(gang.run, 9, final=True).result()
 
 
 def test_a_copy_gets_one_other_node_and_takes_the_place_of_its_twin():

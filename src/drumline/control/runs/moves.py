@@ -182,6 +182,7 @@ class Moves:
     ) -> tuple[list[Candidate], list[Candidate], str]:
         """The gang's nodes, the usable ones with room for so many members, and its nearest landmark."""
         own, each = {held.lease.node for held in gang.leases if held.slots}, gang.record.slots_per_worker
+        own |= {held.lease.node for held in gang.members.values()}  # One that has ended holds no slots.
         room = [pair for pair in self._queue.room(each * members) if gang.record.need.is_met_on(pair[0])]
         slots = {node.id: count for node, count in room}
         # A node is barred for its link to itself only while that is down.
