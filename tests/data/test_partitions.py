@@ -377,6 +377,17 @@ def test_an_old_table_that_lacks_a_partition_is_refused_until_that_is_dropped(
         table.ids()
 
 
+def test_so_is_one_that_lacks_the_only_partition_of_a_write_of_0_7_0(old):
+    table = Table((old / "mended/day=1").rename(old / "of one city"))
+    dl.from_polars(pl.select(id=8)).write_parquet(f"{table.name}/city=3")
+    assert table.ids() == [8, 9]
+    table.lose("/city=0")
+    with pytest.raises(dl.InputError, match="lacks some"):
+        table.ids()
+    table.drop("missing")
+    assert table.ids() == [8]
+
+
 @pytest.mark.parametrize("is_named_first", [False, True])
 def test_a_partition_of_0_5_0_that_has_lost_one_of_its_files_is_refused(tmp_path, is_named_first):
     for index, key in enumerate([1, 1, 3]):

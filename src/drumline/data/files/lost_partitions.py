@@ -65,8 +65,9 @@ class _OldWrites:
 
     def losses(self, files: Collection[str], folders: set[str], empty: set[str]) -> set[Loss]:
         found = set(map(Loss, self._emptied(empty)))
+        noted = {slip.write for slip in self._slips if slip.digest}  # A receipt counts only two or more.
         for table, receipt in self._newest.items():
-            if receipt.partitions and self._is_last(receipt):
+            if (receipt.partitions or receipt.write in noted) and self._is_last(receipt):
                 # A later write to one partition may have emptied those inside it.
                 emptied = {each for each in empty if max(self._above(each), default=receipt) > receipt}
                 known = folders | emptied | {loss.folder for loss in found}
