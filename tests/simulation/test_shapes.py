@@ -116,6 +116,15 @@ def test_it_stays_if_the_node_recovers_during_the_check(seed):
     assert not gang.run_until(120).restarts and gang.policy.is_checked
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("other", [1, 2])
+def test_it_does_not_move_to_a_node_that_has_become_slow_during_the_check(seed, other):
+    gang = being_checked(seed, 4)
+    gang.slowness[other] = 8
+    gang.run_until(gang.checked_at_s + 2)
+    assert not gang.restarts
+
+
 def test_it_stays_if_the_check_never_passes():
     assert not being_checked(0, 1000).run_until(60).restarts
 

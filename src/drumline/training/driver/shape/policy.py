@@ -322,7 +322,9 @@ class Policy:
             return False
         rooms = case.later.rooms(case.shape)
         return all(
-            now.shape == case.later.shape and now.rooms(case.shape) == rooms and _is_slow(now, case.node)
+            (now.shape, now.rooms(case.shape)) == (case.later.shape, rooms)
+            and _is_slow(now, case.node)
+            and now.ratio(case.shape) < 1 - LEAST_RESTART_GAIN  # Another node may have become slow.
             for now in recent
         ) and self._try_layout(case.earlier, case.later, case.to_beat, case.span, teams)
 
