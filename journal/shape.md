@@ -35,7 +35,7 @@ The price is that a gang which can have no replica, such as one with tables or o
 At a host load of 150, a gang had not left a node that was eight times slower after 60 s. A trace at a load of 100 showed one cause. On one host the check starts the relays, which begins the spells anew.
 And through relays the slow node's turn read about 45 ms, where it had read 80, so the same layout promised 0.71 to 0.78 of the step, and needed 0.70. Only spans of 8 s let it through.
 
-The policy now keeps the two forecasts that asked for the check, if a node was twice as slow as usual. It acts on them once the check has passed, if the last two spells still show that node slow, and the gang and the room are the same. They expire when the next check is due.
+The policy now keeps the two forecasts that asked for the check, if a node was twice as slow as usual. It acts on them once the check has passed, if the last two spells still show that node slow and that layout a tenth faster, and the gang and the room are the same. They expire when the next check is due.
 
 | Seconds from the check's end to the order to restart | Before | Now |
 |---|---|---|
@@ -43,6 +43,7 @@ The policy now keeps the two forecasts that asked for the check, if a node was t
 | The throttled node of `test_moves.py`, in four alternate pairs, at loads of 18 to 180 | 12.9, 5.5, 6.1, 27.7 | 1.2, 0.9, 0.9, 2.5 |
 
 The first choice (7 to 19 s in those runs) and the check itself (2 to 8 s) take as long as before, and both grow with the load.
+At first it did not ask about the layout again. So in the simulator the ranks went to a node that had become slow during the check, which cost two restarts and up to 7% of 200 s.
 Keeping the evidence across hosts too only changed the course of one simulated night, and no spells are lost there, so it is not done.
 We did not try to begin the check while the evidence gathers: that would put a gang on relays for good before any layout is known to gain.
 
