@@ -121,3 +121,8 @@ What only this size showed:
 4. **A rank's own work took twice as long as in the rehearsal,** 137 ms against 70, and 175 to 200 on the slowest machine. We guess that so many virtual machines share their hosts' cores.
 
 After the machine's destruction the gang stepped again in about 14 s, at its old pace. But it had 125 steps to repeat, because of the second point.
+
+## `full`, whole
+
+**Question.** Is an epoch of 40 TB exact when a machine with members and rows is destroyed in it, and then the program's? No epoch of that size has been checked, and a stored call has never gone on beside 300 nodes' rows.
+A rehearsal on a thirtieth of the machines, with the same logs for each core and from a cold disk, first asks whether the disks hold a whole epoch and whether both losses are cheap.

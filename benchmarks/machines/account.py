@@ -24,7 +24,7 @@ class Trace:
 
     def __init__(self, folder: Path) -> None:
         seconds = lines(folder / "tasks.jsonl")
-        self.began = seconds[0]["at"]
+        self.began = seconds[0]["started"]
         self.driver = np.array([(each["at"] - self.began, each["cpu"]) for each in seconds]).T
         names = "group", "name", "node", "tasks", "start", "end"
         calls = pl.DataFrame([call for each in seconds for call in each["calls"]], names, orient="row")
@@ -89,7 +89,7 @@ def steps(path: Path) -> dict:
     ranks = {rank: times for rank, times in ranks.items() if len(times) >= longest / 2}
     count = min(map(len, ranks.values()))
     rows, work, exchange = np.array([times[-count:] for times in ranks.values()]).transpose(2, 0, 1)
-    took, own = np.diff(stored["ends"]) * 1e3, rows + work
+    took, own = stored["took"].astype(float), rows + work
     _, times_last = np.unique(machines[list(ranks)][own.argmax(axis=0)], return_counts=True)
     return {
         "ranks": len(ranks),

@@ -66,7 +66,7 @@ def main() -> None:
     parser.add_argument("--every", type=float, default=5, metavar="SECONDS")
     parser.add_argument("--log", type=Path, default=Path("job.log"), help="for the job's own output")
     parser.add_argument("--epochs", type=int, help="0 leaves only the unchecked steps")
-    parser.add_argument("--trace", type=Path, help="a folder for account.py. The program must run here")
+    parser.add_argument("--trace", type=Path, help="for account.py, once the machines' folders are joined")
     args, others = parser.parse_known_args()
     size = SIZES[args.size]._replace(copies=args.copies or SIZES[args.size].copies)
     if args.workers:
@@ -74,7 +74,10 @@ def main() -> None:
     if args.epochs is not None:
         size = size._replace(epochs=args.epochs)
     answer = (args.data / f"reference-{size.copies}.json").read_text() if size.epochs else "{}"
-    command = [sys.executable, "-m", "drumline", "submit", f"--env=PYTHONPATH={NIGHTLY}"]
+    env = [f"PYTHONPATH={NIGHTLY}"]
+    if args.trace:
+        env = [f"PYTHONPATH={NIGHTLY}:{PROGRAMS / 'tracing'}", f"TRACE_FOLDER={args.trace.resolve()}"]
+    command = [sys.executable, "-m", "drumline", "submit", *(f"--env={each}" for each in env)]
     command += [PROGRAMS / "nightly_job.py", "--", args.data.resolve(), f"--answer={answer}"]
     command += [*(f"--{name}={value}" for name, value in size._asdict().items()), *others]
 

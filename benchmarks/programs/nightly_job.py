@@ -23,7 +23,6 @@ sys.path[:0] = [str(Path(__file__).resolve().parents[2] / "examples" / "nightly"
 import features as f
 import numpy as np
 import polars as pl
-import task_trace
 from link_copies import TRIPS_APART
 from model import Model
 from nightly import feature_rows
@@ -36,6 +35,7 @@ STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiti
 MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
 CACHED_ROWS = 2048  # The activations of more leave the cache, and a row then takes up to twice as long.
 NIGHT_ROWS = 524_288  # In one of Fernhollow's steps.
+TRACED_STEPS = 8000  # Those of 256 ranks fit in a step's result.
 
 
 class Audit:
@@ -116,16 +116,23 @@ def fit(
     weights = hashlib.sha256(model.weights.tobytes()).hexdigest()[:16]
     figures = step_figures(main_thread().step_times, epoch_starts)
     figures |= {"first_step_at": first_step_at or time.time()}
-    trace = (socket.gethostname(), np.reshape(main_thread().step_times, (-1, 4))) if is_traced else None
-    return {"weights": weights, "epochs": audit.epochs, "times": figures, "trace": trace}
+    steps = last_steps(main_thread().step_times, then or TRACED_STEPS) if is_traced else None
+    return {"weights": weights, "epochs": audit.epochs, "times": figures, "trace": steps}
+
+
+def last_steps(step_times: list[float], count: int) -> tuple:
+    """This machine, each step's wait for rows, arithmetic and sum in ms, and each step's length."""
+    times = np.reshape(step_times, (-1, 4))[-count:]
+    parts = np.diff(times[:, :3], prepend=np.roll(times[:, 2:3], 1))[1:] * 1e3
+    return socket.gethostname(), parts.astype(np.float16), (np.diff(times[:, 3]) * 1e3).astype(np.float16)
 
 
 def save_steps(ranks: list[dict], path: Path) -> None:
-    """The last generation's waits for rows, arithmetic and sums, in ms. Every rank's end together."""
-    machines, times = zip(*(rank["trace"] for rank in ranks), strict=True)
-    parts = [np.diff(each[:, :3], prepend=np.roll(each[:, 2:3], 1))[1:] * 1e3 for each in times]
-    arrays = {str(rank): each.astype(np.float16) for rank, each in enumerate(parts)}
-    np.savez_compressed(path, machines=machines, ends=max(times, key=len)[:, 3], **arrays)
+    """Every rank's steps end together."""
+    machines, parts, lengths = zip(*(rank["trace"] for rank in ranks), strict=True)
+    arrays = {str(rank): each for rank, each in enumerate(parts)}
+    path.parent.mkdir(parents=True, exist_ok=True)
+    np.savez_compressed(path, machines=machines, took=max(lengths, key=len), **arrays)
 
 
 def first_steps(gang: dl.Gang, epochs: int, steps: int, batch_size: int) -> float:
@@ -204,6 +211,8 @@ def slots_of(text: str) -> int | tuple[int, ...]:
 
 def figures_of(result: dl.Result, args: argparse.Namespace) -> dict:
     epochs = len(result.values[0]["epochs"]) if args.for_s else args.epochs
+    if args.trace:
+        save_steps(result.values, args.trace / "steps.npz")
     ranks, last = result.values, result.values[0]["epochs"][epochs - 1]
     figures = {"started_at": STARTED, "ended_at": time.time(), "epochs": epochs}
     timed = [rank["times"] for rank in ranks]  # A rank that moved late has few.
@@ -261,7 +270,7 @@ def main() -> None:
     parser.add_argument("--since", type=date.fromisoformat, help="--logs is a Parquet table: its first day")
     parser.add_argument("--storage-options", type=json.loads, help="for that table")
     parser.add_argument("--timeline", action="store_true", help="print each stage's load: see timeline.py")
-    parser.add_argument("--trace", type=Path, help="a folder for the times of all tasks and steps")
+    parser.add_argument("--trace", type=Path, help="a folder for the times of the last steps")
     parser.add_argument("--steps", type=int, help="stop after so many, to time the first. Nothing is checked")
     parser.add_argument(
         "--then", type=int, default=0, help="unchecked steps of 524,288 rows, after the epochs"
@@ -270,11 +279,9 @@ def main() -> None:
     args = parser.parse_args()
     answer = Path(args.data, f"reference-{args.copies}.json" if args.copies else "reference.json")
     expected, figures, found = json.loads(args.answer or answer.read_text()), {}, []
-    trains, is_watched = args.epochs or args.then, args.timeline or args.trace
-    if "DRUMLINE_JOB" in os.environ and trains and not (args.materialize or args.steps or is_watched):
+    trains = args.epochs or args.then
+    if "DRUMLINE_JOB" in os.environ and trains and not (args.materialize or args.steps or args.timeline):
         return declare_steps(args, expected)
-    if args.trace:
-        task_trace.record(args.trace / "tasks.jsonl")
 
     session = dl.connect()
     connected, timeline = time.time(), Timeline(session, STARTED) if args.timeline else None
@@ -293,8 +300,6 @@ def main() -> None:
     if trains:
         figures |= figures_of(result := train_on(rows, args), args)
         found = problems(result.values, expected, figures["epochs"], figures["loss"])
-        if args.trace:
-            save_steps(result.values, args.trace / "steps.npz")
     else:
         figures |= {"started_at": STARTED, "ended_at": time.time()}
         if (count := rows.count()) != expected["rows"]:
