@@ -16,7 +16,7 @@ A program [runs at most once](../docs/programs.md), so a lost one leaves only th
 | Never check | A file that is replaced by one of its size and time would be mixed with blocks of the old one |
 | **Store the files' inodes or ETags, and put their digest in the names of the blocks** | Built. With the same files, all that survives is adopted. With others nothing is, and a run's checkpoint is checked first |
 
-Hosts that each have their own copy of the input have other inodes, so a lost program costs them the check and a new pass. 0.7.0 took another host's file for a copy, which was a guess.
+Hosts that each have their own copy of the input have other inodes. 0.7.0 took another host's file for a copy, which was a guess. They now keep their blocks [once the record has a digest of all input](bugs/a-successor-on-another-host-kept-no-rows.md).
 
 Materialized rows are stored as their plan, their prefix in the stores and their query's record. A later process adopts what is there, and makes a lost block only when it is read, checked against its digest.
 The prototype made them all at once, and also those that they were made from.

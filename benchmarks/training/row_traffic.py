@@ -21,7 +21,7 @@ from drumline.training.loader.assignment import ChunkAssignment, WindowAssignmen
 from drumline.training.loader.plan import MB, Rules
 
 FLOOR_STEPS = 600
-RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:-2]))
+RAW = mock.patch.object(service, "open_block_stream", lambda *given: open_block_stream(*given[:5]))
 UNKEPT = mock.patch.object(ChunkAssignment, "_are_at_home", WindowAssignment._are_at_home)
 ONE_COPY = mock.patch.object(BlockStream, "keep_second_copies")  # Only a run with replicas keeps any.
 

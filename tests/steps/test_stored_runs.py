@@ -109,20 +109,30 @@ def test_a_run_starts_from_a_model_that_is_too_large_to_store(night):
 SWAP = """
     def swap():
         old = os.stat("in.csv")
-        open("new", "w").write("id\\n" + "2\\n" * 100)
+        open("new", "w").write("id\\n" + "{value}\\n" * 100)
         os.utime("new", ns=(old.st_atime_ns, old.st_mtime_ns))
         os.rename("new", "in.csv")
 
     @dl.step
     def train():
         die_at_checkpoint(meanwhile=swap)
-        return later_run_of(rows=dl.read_csv("in.csv"))
+        rows = dl.read_csv("in.csv").map_batches(counted, schema=dict(id=pl.Int64))
+        return later_run_of(rows=rows, shuffle={shuffle!r})
 """
 
 
 def test_a_run_does_not_mix_its_input_with_a_file_of_equal_size_and_time(night):
     (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
-    assert night.write(SWAP).submit() == 1 and "has changed its rows" in night.output
+    night.write(SWAP.format(value=2, shuffle="blocks"))
+    assert night.submit() == 1 and "has changed its rows" in night.output
+
+
+@pytest.mark.parametrize("value", [1, 2], ids=["another host's copy", "a replacement"])
+def test_a_run_that_has_stored_all_of_its_input_keeps_those_rows_whatever_the_inodes(night, value):
+    (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
+    assert night.write(SWAP.format(value=value, shuffle=True)).submit() == 0
+    assert "resumes from step" in night.output
+    assert (night.totals(), len(night.text("rows"))) == ([200], 100)
 
 
 def test_a_task_that_has_trained_never_runs_again(night):

@@ -169,4 +169,4 @@ def test_the_rows_of_an_older_run_are_checked_after_a_swap(tmp_path):
     plan, was = dl.read_parquet(path).plan, path.stat()
     saved = record.encode_blob(4, [], record.QueryRecord(4, pins=list(pin(plan).pins.values())))
     pl.DataFrame({"id": [2]}).write_parquet(path), os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
-    assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True)
+    assert has_other_origin(dl.read_parquet(path).plan, saved, is_resumed=True, has_other_inodes=False)

@@ -25,6 +25,7 @@ from drumline.data.planner.shuffles import ShufflePlanner
 from drumline.data.scheduler.next_rows import NextRowCopies
 from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies, copies_pay, machine_of
 from drumline.data.scheduler.stage import Stage
+from drumline.data.scheduler.stores import GROUP_PREFIX
 from drumline.data.stored_block import Block, Blocks
 from drumline.runtime.session.session import Session
 
@@ -32,6 +33,9 @@ __all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_str
 
 LAST = "last"
 SCATTER_SEED = "scatter seed"  # A choice in the record of a stream whose rows are scattered.
+# Chosen once all input has been read: the files' versions by which the stream's outputs are named.
+# Digests then vouch for whatever is adopted or read again, so the present files' versions no longer matter.
+FILES_READ = "files read"
 PARTITIONS_PER_CHECK = 256
 PARTITIONS_FOR_TYPES = 32  # At a time, from all over the dataset, while a column has had only nulls.
 TYPES = "types"  # The choice that has those of each source of files.
@@ -47,15 +51,18 @@ async def open_block_stream(
     compress: Compressor | None = None,
     retype: Retyper | None = None,
     scatter_seed: int | None = None,
+    files: str = "",
 ) -> "BlockStream":
     """Lists the input. `name` is unique in the job. With `scatter_seed`, the rows come in a random order.
 
     With `saved`, the saved inputs and choices are used, and each block must match its saved digest.
+    It adopts only outputs that were made from the same `files`, a digest of their versions.
     """
     known = None if saved is None else await asyncio.to_thread(record.decode, saved)
     pinned = await asyncio.to_thread(pin, plan, None if known is None else known.pins)
     origin = None if known else await asyncio.to_thread(origins.origin_of, pinned)
-    stream = BlockStream(session, pinned, partial(WriteEncoded, encode, compress), name, known, retype)
+    make_sink = partial(WriteEncoded, encode, compress)
+    stream = BlockStream(session, pinned, make_sink, name, known, retype, files)
     if origin:
         stream.choose(origins.CHOICE, origin)
         stream.choose(TYPES, [each.types() for each in pinned.pins if isinstance(each, FileSource)])
@@ -75,8 +82,11 @@ class BlockStream(Query):
         name: str,
         saved: record.QueryRecord | None,
         retype: Retyper | None = None,
+        files: str = "",
     ) -> None:
-        super().__init__(session, pinned, name, saved)
+        self._files = saved.choices.get(FILES_READ, files) if saved else files
+        self._of_any_files = f"{GROUP_PREFIX}{name}-"
+        super().__init__(session, pinned, saved, f"{self._of_any_files}{self._files}-")
         self.fingerprint = pinned.fingerprint
         self.saved.materialized = _materialized_plans(pinned.plan)
         self._make_sink = make_sink
@@ -221,6 +231,9 @@ class BlockStream(Query):
 
     async def record(self) -> list[bytes]:
         """Joined, these are `saved`. Most are the same objects as in the last call."""
+        is_from_stores = self._stage is not None and self._stage not in self.scans
+        if self._files and is_from_stores and not any(stage.unknown for stage in self.scans):
+            self.choose(FILES_READ, self._files)
         return await self._writer.all_blobs()
 
     def close(self) -> None:
@@ -235,6 +248,8 @@ class BlockStream(Query):
         super().close()
 
     async def _plan(self) -> Stage:
+        if self.engine.session.caller.attempt and FILES_READ not in self.saved.choices:
+            self.engine.stores.drop_groups([self._of_any_files], spared=[self._prefix])
         try:
             flow = await plan_last_stage(self)
             if SCATTER_SEED in self.saved.choices:

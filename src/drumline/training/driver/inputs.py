@@ -28,6 +28,7 @@ class Inputs:
         self,
         session: Session,
         name: str,
+        files: str,
         plans: Mapping[str, Plan],
         workers: int,
         seed: int,
@@ -36,7 +37,7 @@ class Inputs:
     ) -> None:
         self.failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._name, self._plans, self._shuffle = name, plans, shuffle
-        self._open_service = partial(open_rows, session, workers=workers, seed=seed)
+        self._open_service = partial(open_rows, session, workers=workers, seed=seed, files=files)
         self._has_replicas = has_replicas
         self._services: dict[str, RowService] = {}
         self._starved: set[str] = set()

@@ -25,11 +25,11 @@ async def check_release(checkpoint: CheckpointReader, rules: Rules) -> None:
 
 
 async def check_origin(
-    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes, resume: bool
+    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes, resume: bool, has_other_inodes: bool
 ) -> None:
     """Refuse to mix the rows that a run has consumed with those of other code or files."""
     record = read_header(saved, rules)[1]
-    if not await asyncio.to_thread(resuming.has_other_origin, plan, record, resume):
+    if not await asyncio.to_thread(resuming.has_other_origin, plan, record, resume, has_other_inodes):
         return
     if cause := await _other_rows(session, plan, name, rules, saved):
         raise ResumeError(

@@ -60,15 +60,29 @@ class _RowRequest(NamedTuple):
 
 
 async def open_rows(
-    session: Session, plan: Plan, *, name: str, workers: int, seed: int, shuffle: Shuffle, saved: bytes | None
+    session: Session,
+    plan: Plan,
+    *,
+    name: str,
+    workers: int,
+    seed: int,
+    shuffle: Shuffle,
+    saved: bytes | None,
+    files: str = "",
 ) -> "RowService":
     """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
     rules = Rules(workers, seed, bool(shuffle))
-    return RowService(session, *await open_blocks(session, plan, name, rules, saved, shuffle is True))
+    return RowService(session, *await open_blocks(session, plan, name, rules, saved, shuffle is True, files))
 
 
 async def open_blocks(
-    session: Session, plan: Plan, name: str, rules: Rules, saved: bytes | None, scatters: bool = False
+    session: Session,
+    plan: Plan,
+    name: str,
+    rules: Rules,
+    saved: bytes | None,
+    scatters: bool = False,
+    files: str = "",
 ) -> tuple[BlockStream, Rules]:
     """With `saved`, the rules and the scatter are those that its run began with."""
     encoder = encode
@@ -78,7 +92,7 @@ async def open_blocks(
             encoder = encode_with_labels
     compress = partial(chunks.compress, rules) if rules.chunk_bytes else None
     seed = rules.seed % 2**64 if scatters else None
-    return await open_block_stream(session, plan, encoder, name, saved, compress, retype, seed), rules
+    return await open_block_stream(session, plan, encoder, name, saved, compress, retype, seed, files), rules
 
 
 class RowService:

@@ -1,0 +1,20 @@
+# A successor on another host kept no rows
+
+**Found by** the rehearsal of `full`, on 11 machines that each had their own copy of 1.2 TB of logs. One host cannot show it, since its nodes share inodes.
+
+A stored run's blocks are named after its files' inodes, so that none is mixed with those of a replaced file. A successor on another host sees other inodes.
+It adopted nothing, read all input again to check the run's rows, and would then have made them once more. The old blocks stayed, since no process knew their names.
+After 170 s the disks were full and the gang had taken no step. We stopped the run. We had known of the second pass, and taken it for a small cost.
+
+| Rule | Outcome |
+|---|---|
+| Take a file of equal size and time for a copy | 0.7.0's guess |
+| Digest each file when the call is stored | One process reads all input first, also from a shared disk |
+| **Inodes matter only while some input is unread** | Chosen. Once the record has a digest for each task that reads a source, and the last stage reads only stored ones, every adopted or repeated output is checked against those. The run has its first rows, or fails |
+
+The record then keeps the versions by which its blocks are named. Until then a successor with other inodes starts afresh, and now first deletes the run's other blocks.
+On the same machines the gang stepped again 10 s after its program's machine was destroyed, with that machine's share made again.
+
+A run that streams its input with no shuffle, or that loses its program before its first checkpoint, still reads its input again on such hosts.
+
+**Tests.** `tests/steps/test_stored_runs.py`. Its swapped file was scattered, and so wholly stored: that run now ends with the first file's total. The refusal is tested with `shuffle="blocks"`.
