@@ -1,6 +1,7 @@
 """A folder that hangs holds up only what needs it."""
 
 import os
+import re
 import signal
 import sys
 import threading
@@ -17,6 +18,7 @@ from drumline.protocol.control_messages import DriverEnded, Heartbeat
 from drumline.protocol.health_messages import DiskError
 from drumline.protocol.node_messages import HoldArtifact, ReadLog
 from drumline.storage.artifact_client import store_artifact
+from drumline.training.member.files import unwatched_files
 from tests.node.harness import CALLER, artifact_of, until, with_rig
 from tests.node.test_drivers import order_for
 
@@ -58,6 +60,16 @@ async def test_a_node_says_that_a_programs_working_folder_hangs_and_serves_on(ri
     [end] = await until(lambda: [each for each in node.heard if isinstance(each, DriverEnded)])
     assert f"its working folder {share} does not answer" in end.problem
     assert await (await node.new_worker()).run("result = 1") == 1
+
+
+def test_a_member_leaves_its_nodes_folder_unwatched_without_touching_it(tmp_path, monkeypatch):
+    worker, touched = SimpleNamespace(scratch_dir=str(tmp_path / "node/scratch/j1")), []
+    monkeypatch.setattr(unwatched_files, "current_worker", lambda: worker)
+    for name in "stat", "lstat":
+        call = getattr(os, name)
+        monkeypatch.setattr(os, name, lambda path, call=call, **o: touched.append(path) or call(path, **o))
+    assert re.match(unwatched_files.pattern_for([]), str(tmp_path / "node/vault/part"))
+    assert touched and not [path for path in touched if str(path).startswith(str(tmp_path / "node"))]
 
 
 @with_rig

@@ -40,7 +40,7 @@ def pattern_for(unchecked: Iterable[str]) -> str:
         os.path.expanduser("~/.triton"),
     ]
     whole = {form(path).rstrip("/") for path in paths for form in (os.path.abspath, os.path.realpath)}
-    node = re.escape(os.path.realpath(Path(current_worker().scratch_dir).parents[1]))
+    node = re.escape(str(Path(current_worker().scratch_dir).parents[1]))  # Resolved already, and may hang.
     compiled = re.escape(os.path.realpath(tempfile.gettempdir())) + "/torchinductor_"
     named = f"({'|'.join(map(re.escape, sorted(whole)))})(/|$|(-journal|-wal|-shm|\\.wal)$)"
     return "|".join([_SYSTEM, named, compiled, rf"{node}(/(?!scratch/[^/]+/program\.)|$)"])
