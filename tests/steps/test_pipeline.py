@@ -22,7 +22,8 @@ EXAMPLE = (Path(__file__).parents[2] / "examples/pipeline/pipeline.py").read_tex
 SAMPLES = {
     "disk": ["before commit", "after checkpoint", "after begun announce"],
     "s3": ["after commit"],
-    "paused": ["calls of add"],
+    "paused disk": ["calls of add"],
+    "paused s3": ["before commit"],
 }
 CUT_OFF = {"after program", "before declared", "after declared", "before steps", "after steps"}
 IN_DOUBT = {"after begun announce", "before returned announce", "after returned announce"}
@@ -135,10 +136,11 @@ def test_a_kill_at_any_point(kind, request, shared_cluster, clean, s3, tmp_path)
 
 
 @pytest.mark.timeout(7200)
-def test_a_pause_at_any_point(request, cluster, clean, tmp_path):
-    slopes = dict([clean.outcome()])
-    for at, point in enumerate(points_for("paused", request, cluster, tmp_path)):
-        night = Pipeline(cluster, tmp_path / f"night{at}")
+@pytest.mark.parametrize("kind", ["disk", "s3"])
+def test_a_pause_at_any_point(kind, request, cluster, clean, s3, tmp_path):
+    store, slopes = s3 if kind == "s3" else None, dict([clean.outcome()])
+    for at, point in enumerate(points_for(f"paused {kind}", request, cluster, tmp_path, store)):
+        night = Pipeline(cluster, tmp_path / f"night{at}", store)
         job = night.begin(stop_at=point, meanwhile=WAIT_TO_BE_PAUSED, lives_on=True)
         wait_for((night.folder / "paused").exists, "the point")
         cluster.pause(node := night.job()["node"])
