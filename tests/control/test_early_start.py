@@ -95,7 +95,7 @@ def test_it_does_not_start_from_another_checkpoint_than_the_newest():
 
 
 def test_a_restart_passes_over_a_node_that_has_just_joined():
-    (bench := Bench(nodes=3, slots=1)).wait(NEWCOMER_S)
+    (bench := Bench(nodes=3, slots=1)).wait(NEWCOMER_S + 1)
     program = bench.program()
     home = admit(program, run := program.open_run(1), -1).result().leases[0].node
     new, old = (id for id in bench.nodes if id != home)
@@ -175,3 +175,20 @@ def test_a_group_waits_for_the_actors_of_its_jobs_last_and_holds_nothing_meanwhi
     else:
         bench.obey(node)
     second.result()
+
+
+@pytest.mark.parametrize("was_member", [False, True])
+def test_a_gang_that_restarts_to_reach_a_newcomer_gets_it(was_member):
+    """A member's node that has only just returned was not chosen as it is now, so it is still spared."""
+    bench = Bench(nodes=3, slots=1)
+    bench.kill("n2")
+    bench.wait(NEWCOMER_S + 1)
+    program = bench.program()
+    [lease] = program.admit(run := program.open_run(1)).result().leases
+    if was_member:
+        bench.kill(lease.node)
+    bench.register(new := lease.node if was_member else "n2")
+    program.call(messages.AbortGeneration(program.caller, run.id, 0, "it tries another node"))
+    placed = program.send(messages.AdmitGang(program.caller, run.id, 0, None, wish=[(new, 1, 1)]))
+    bench.wait(1)
+    assert (placed.result().leases[0].node == new) != was_member

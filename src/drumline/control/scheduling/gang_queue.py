@@ -461,7 +461,8 @@ class GangQueue:
         unwell = {*troubled, *ticket.request.avoid, *ticket.request.crashing}
         if ticket.processor is not None:
             unwell.update(node.id for node, _ in room if not self._is_of_its_kind(ticket, node))
-        for unready in self._membership.quiet(), self._membership.newcomers():
+        chosen = {id for id, *_ in ticket.request.wish}.difference(ticket.previous)  # It restarts for these.
+        for unready in self._membership.quiet(), set(self._membership.newcomers()) - chosen:
             rest = [each for each in room if each[0].id not in unready]
             fitting = sum(slots // ticket.slots_per_worker for node, slots in rest if node.id not in unwell)
             room = rest if fitting >= ticket.ranks else room
