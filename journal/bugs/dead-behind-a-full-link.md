@@ -11,5 +11,7 @@ Pacing the store's answers would miss checkpoints and other programs' traffic. H
 **It came back** once, on a host with a load of 120. The node's heartbeat was answered 20 ms after the verdict. Nodes in network namespaces share a kernel, so they had the 2 s of a lone host, though [that limit](short-stall-killed-a-node.md) assumes that nothing lies between a node and its leader. Behind this queue, gaps between signs of life reached 1.5 s at a low load, which left half a second for a late turn of the loop.
 A node whose connection crosses a link now gets the 3.75 s of a node on another host. So a silent container is declared dead 1.75 s later. With a queue of 2.2 s, the node died in 3 runs of 3 before, and in none of 3 after.
 The first suspects were detours and second copies of the next rows. The event log cleared them: it had a death, and no rows were made again before it.
+An independent check (a model) found that a link was told by the address that a node advertises. So a paused node on a second address of the leader's own host was declared dead after 3.6 s. The connection's two ends now decide, and it takes 1.6 s.
+No lease depends on the limit: a successor waits 4.75 s from the last sign of life either way.
 
 **Test.** `tests/faults/scenarios/test_slow_links.py`. With seven packets of eight refused, the node died in 5 runs of 6 before, and in none after. `tests/node/test_pulse.py` has the limit behind a link.

@@ -46,7 +46,7 @@ from drumline.protocol.status_messages import ControllerStatus
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.connection import Connection, Routes
 from drumline.rpc.frames import Request
-from drumline.rpc.sockets import is_loopback, refuses, split_address
+from drumline.rpc.sockets import refuses, split_address
 from drumline.system import encryption, linux
 
 log = logging.getLogger(__name__)
@@ -141,7 +141,7 @@ class ControllerServer:
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         machine.board.controllers = self._controllers
         machine.see_neighbours_with(is_held_up)
-        machine.see_links_with(partial(self._crosses_link, machine))
+        machine.see_links_with(lambda peer: peer in self._links and self._links[peer].crosses_link)
         machine.backups.use(self._config.backup)
         if machine.backups.place:
             self.on_backup()
@@ -185,12 +185,6 @@ class ControllerServer:
             replace(msgspec.json.decode(value, type=ControllerStatus), leader=id == self._config.id)
             for id, value in sorted(self._records.announcements().items())
         ]
-
-    def _crosses_link(self, machine: Controller, peer: int) -> bool:
-        link, address = self._links.get(peer), machine.address_of_node(peer)
-        if not link or link.closed or not address or is_loopback(link.local_host):
-            return False
-        return split_address(address)[0] != link.local_host
 
     def _closed(self, peer: int) -> None:
         if not ((link := self._links.pop(peer, None)) and self._machine):

@@ -15,7 +15,7 @@ from drumline.rpc.auth import DIAL_TIMEOUT_S, Gate, dial_async
 from drumline.rpc.background import BackgroundTasks
 from drumline.rpc.failure import RemoteError
 from drumline.rpc.frames import HEADER, ConnectionLostError, FrameKind, Header, R, Request
-from drumline.rpc.sockets import push
+from drumline.rpc.sockets import is_loopback, push
 from drumline.rpc.tls import TlsSocket
 
 if TYPE_CHECKING:
@@ -112,6 +112,12 @@ class Connection(asyncio.Protocol):
     def local_host(self) -> str:
         """This machine's address on the route to the peer."""
         return cast(str, self._transport.get_extra_info("sockname")[0])
+
+    @property
+    def crosses_link(self) -> bool:
+        """A host reaches each of its own addresses from that address."""
+        peer = None if self.closed else self._transport.get_extra_info("peername")
+        return peer is not None and not is_loopback(self.local_host) and peer[0] != self.local_host
 
     @property
     def unsent_bytes(self) -> int:
