@@ -69,6 +69,23 @@ A step that returns a call has [two processes](bugs/a-call-counts-before-its-ste
 |---|---|
 | A kill, on a disk | All 91 |
 | A kill, on the tests' S3 server | All 71 |
-| A pause of the node, on a disk | About the first 24 of 91. Before calls had their own process, every third of 88 |
+| A pause of the node, on a disk | All 93, which the night has by now |
+| A pause of the node, on the tests' S3 server | All 73 |
 
-The other pauses were not reached, since the host was overloaded.
+Each pause was tried once, at a load of 25 to 55 on 32 cores. On each store, five points lay before the steps were stored and one at the start of the mail's step, and those nights sent no mail.
+
+## The aim of a second for each step
+
+It holds only for steps that do not load the engine. These are medians of six steps in each of two submitted, keyed jobs with a backup, at a load of 29 to 38. No quiet host was to be had.
+
+| Step | Seconds |
+|---|---|
+| Empty | 0.83, 0.83 |
+| With NumPy | 0.81, 0.91 |
+| With Polars | 1.02, 1.29 |
+| A query of ten rows | 1.73, 1.38 |
+| A stored write of ten rows | 5.14, 4.33 |
+
+The write's two processes take 2.7 s of CPU time, nearly all in imports and in Python's end, so a quiet host would not bring it under a second.
+For the same reason `examples/flights` reaches its second run after 18 to 21 s, where 0.7.0 took 11 s in one run: five processes import XGBoost and scikit-learn, at 2 to 3 s each, where one did.
+Importing XGBoost only inside the example's functions saved 3 to 5 s in three pairs, and pausing the cycle collector during a step's imports -1 and 3 s in two. Neither removes the cause, and neither was kept.
