@@ -44,8 +44,6 @@ class Week:
     def begin(self, day):
         self.slow.touch()
         night = self.submit(day)
-        for step in "features", "serving":
-            night.wait_for_output(f"step {step}")
         self.wait_for_run(day, lambda run: (run["saved_step"] or 0) > 20)
         return night
 
@@ -66,11 +64,11 @@ class Week:
         assert night.returncode == (3 if day in REJECTED else 0), night.output
         return night.output
 
-    def outcome(self):
+    def outcome(self, days):
         weights = "import drumline as dl, sys\nfor day in sys.argv[1:]:\n"
         weights += "    print(dl.load_checkpoint(f'minutes-{day}').state['offsets'].tobytes().hex())"
         files = {path.name: path.read_bytes() for path in self.models.iterdir()}
-        return files, self.cluster.run(weights, *DAYS).stdout
+        return files, self.cluster.run(weights, *days).stdout
 
     def lose_every_machine(self, day):
         night = self.begin(day)
@@ -82,23 +80,31 @@ class Week:
         self.build_cluster()
 
 
-def test_a_troubled_week_has_the_bits_of_a_clean_one(make_cluster, tmp_path):
-    logs = tmp_path / "logs"
+def compare(make_cluster, folder, days, trouble, stop_counts):
+    logs = folder / "logs"
     make_cluster(up=False).run(EXAMPLE / "generate.py", logs)
-    clean = Week(make_cluster, tmp_path / "clean", logs)
+    clean, week = (Week(make_cluster, folder / name, logs) for name in ("clean", "troubled"))
     with ThreadPoolExecutor(1) as beside:
-        clean_nights = beside.map(clean.finish, DAYS)
-        found = troubled_outcome(Week(make_cluster, tmp_path / "troubled", logs))
+        clean_nights = beside.map(clean.finish, days)
+        trouble(week)
         list(clean_nights)
-    expected = clean.outcome()
-    assert set(expected[0]) == {f"{day}.json" for day in DAYS if day not in REJECTED}
-    first, last = (json.loads(expected[0][f"{day}.json"]) for day in (DAYS[0], DAYS[-1]))
+    files, _ = expected = clean.outcome(days)
+    assert set(files) == {f"{day}.json" for day in days if day not in REJECTED}
+    first, last = (json.loads(files[f"{day}.json"]) for day in (days[0], days[-1]))
     stops = [json.loads(model["stops"]["json"])["columns"]["stop"] for model in (first, last)]
-    assert (len(stops[0]), len(stops[1])) == (12, 18) and stops[1][:12] == stops[0]
-    assert found == expected
+    assert (len(stops[0]), len(stops[1])) == stop_counts and stops[1][: len(stops[0])] == stops[0]
+    assert week.outcome(days) == expected
 
 
-def troubled_outcome(week):
+def test_nights_that_are_moved_and_stopped_have_the_bits_of_clean_ones(make_cluster, tmp_path):
+    compare(make_cluster, tmp_path, DAYS[:3], move_and_stop, (12, 14))
+
+
+def test_nights_that_lose_machines_have_the_bits_of_clean_ones(make_cluster, tmp_path):
+    compare(make_cluster, tmp_path, DAYS[2:], lose_machines, (14, 18))
+
+
+def move_and_stop(week):
     # A machine of the gang is drained, and then the program's.
     night = week.begin(DAYS[0])
     week.drain(week.wait_for_run(DAYS[0], lambda run: run["members"])["members"][0]["node"])
@@ -122,6 +128,10 @@ def troubled_outcome(week):
     week.finish(DAYS[2], night)
     assert week.wait_for_run(DAYS[2], lambda run: run["state"] == "finished")["generation"] > 0
 
+
+def lose_machines(week):
+    week.finish(DAYS[2])  # The next night starts from its model.
+
     # Every machine is lost with its disk.
     week.lose_every_machine(DAYS[3])
     assert "which is from the backup" in week.finish(DAYS[3])
@@ -141,4 +151,3 @@ def troubled_outcome(week):
     week.build_cluster()
     week.finish(DAYS[3])  # The new cluster does not know that this key has finished.
     week.finish(DAYS[6])
-    return week.outcome()

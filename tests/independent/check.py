@@ -18,6 +18,7 @@ PARTIAL_SECONDS = 10
 LONGEST_FAULT_S = 60  # With the repair that follows it.
 LONGEST_HARM_S = 20  # Without it.
 SKEW_S = 5  # A program may see a death before the controller does.
+WIDE_FAULTS = "blackout", "overlap", "unlink"  # These reach more machines than their target.
 BLANK_STATE = digest(np.zeros(40_000))
 BULK_SUMS = [clients.BULK_ROWS] + [
     sum(range(clients.BULK_ROWS)) * n for n in range(1, clients.BULK_COLUMNS + 2)
@@ -255,10 +256,7 @@ def query_answers():
 def was_harmed(record, machine, since, until):
     """Whether a fault or a death may have reached that machine, or any, in that time."""
     faults = [each for each in record["fault"] if ":" in each["what"]]
-    harms = [
-        (each["time"], None if each["what"].startswith(("blackout", "overlap", "unlink")) else each["target"])
-        for each in faults
-    ]
+    harms = [(e["time"], None if e["what"].startswith(WIDE_FAULTS) else e["target"]) for e in faults]
     events = (each["event"] for each in record["event"])
     harms += [(each["time"], each["subject"]) for each in events if each["kind"] == "node died"]
     return any(
@@ -308,14 +306,29 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
+def end_of(record, fault):
+    ends = (each["time"] for each in record["healed"] if each["time"] >= fault["time"])
+    return min(ends, default=fault["time"] + LONGEST_HARM_S)
+
+
 def lost_tops(record):
-    """A job may give up only if a fault reached its program's machine before any of its steps began."""
+    """A job may give up only if a fault struck its program's machine while the program's process lived.
+
+    A death is no excuse by itself, and neither is load.
+    """
+    faults = (e for e in record["fault"] if ":" in e["what"] and not e["what"].startswith(("slow", "cancel")))
+    harms = [(fault["time"], end_of(record, fault), fault) for fault in faults]
     for lost in record["lost at its top"]:
         if any(e["job"] == lost["job"] and e["time"] < lost["until"] for e in record["step began"]):
             yield f"{lost['job']} gave up as if it had no steps, after one had begun"
-        since = lost["since"] - LONGEST_HARM_S
-        if not any(was_harmed(record, node, since, lost["until"]) for node in lost["nodes"]):
-            yield f"{lost['job']} gave up, and nothing had harmed its program's machine, {lost['nodes']}"
+        ends = [e["time"] + SKEW_S for e in record["top ended"] if e["job"] == lost["job"]]
+        if not any(
+            began <= min([lost["until"], *ends])
+            and lost["since"] <= ended
+            and (fault["what"].startswith(WIDE_FAULTS) or fault["target"] in lost["nodes"])
+            for began, ended, fault in harms
+        ):
+            yield f"{lost['job']} gave up, and nothing had harmed its program on {lost['nodes']}"
 
 
 def programs_finish(record, kinds):

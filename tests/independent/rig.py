@@ -162,6 +162,7 @@ class Rig:
             machine = self.target(role)
             note(self.record, "fault", what=fault, target=machine.name)
             getattr(self, action)(machine, *disk)
+            note(self.record, "healed")
             self.recover()
             if self.random.random() < 0.3:
                 self.random.choice([*self.machines.values()]).back_up()

@@ -206,13 +206,11 @@ generation.spans_machines, performer.spans_machines, performer.movable_size = [l
 @pytest.mark.parametrize("in_halves", [False, True], ids=["by a restart", "in halves"])
 def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
     cluster = make_cluster(nodes=2, slots=2)
-    longer = ("epochs(2)", "epochs(20)") if in_halves else ("16_000", "160_000")
-    program = PROGRAM.replace(*longer).replace("workers=2", "workers=4").replace("restarts=0", "restarts=1")
-    if in_halves:  # Steps through relays are slow. The plan stays as long, so that a restart would pay.
-        last = "            seconds.append(time.perf_counter() - began)\n"
-        stop = "            if gang.step == 4010: return weights.tolist(), total\n"  # In a new epoch.
-        assert last in program
-        program = IN_HALVES + program.replace(last, last + stop)
+    program = IN_HALVES * in_halves + (
+        PROGRAM.replace("16_000", "160_000")
+        .replace("workers=2", "workers=4")
+        .replace("restarts=0", "restarts=1")
+    )
     job = cluster.start(program, "untimed", released := cluster.work / "released")
     cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
     for node in "n2", "n3":

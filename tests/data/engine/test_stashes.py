@@ -1,6 +1,7 @@
 """A reducer keeps what it has fetched, so it never needs all of its maps at one moment."""
 
 import asyncio
+import contextlib
 
 import polars as pl
 import pytest
@@ -127,14 +128,23 @@ def test_bucket_sizes_are_added_up_though_the_maps_are_never_all_stored(connecte
 SMALL_FLEET = Shape(24, 2, 0.5, 192, 7.0, 48, 0.3, shares=2)
 
 
+@pytest.mark.parametrize("has_reserves", [False, True], ids=["without reserves", "with reserves"])
 @pytest.mark.parametrize("shape", [STORM, SMALL_FLEET], ids=["one pass", "two passes"])
-def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape):
+def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape, has_reserves):
     for seed in range(3):
-        night = Night(shape, seed, every_s=3)
-        assert night.run(600)
-        night.scheduler.withdraw("query")
-        night.decide()
-        assert all(stage.stashes[task].only_from for stage, task in night.scheduler.stashes.on())
+        with contextlib.nullcontext() if has_reserves else without_reserves():
+            night = Night(shape, seed, every_s=3)
+            assert night.run(600)
+            (scheduler := night.scheduler).withdraw("query")
+            night.decide()
+        if has_reserves:  # One outlasts the query only beside its output, and goes with that.
+            for stage, task in scheduler.stashes.on():
+                assert stage.holders[task] and stage.stashes[task].only_from == stage.holders[task]
+            for stage in night.seconds:
+                scheduler.drop_outputs(stage)
+            night.decide()
+        assert not scheduler.stashes.on()
+        assert not any(night.stashed.values())
 
 
 def test_its_reducers_would_hardly_ever_run_without_stashes():
