@@ -68,6 +68,7 @@ So the node with four ranks runs no executor, and the one with three runs one. A
 | Two runs on two busy cores, or three on four | 308, and 330 by the checker | 265, 266, 267, 268, 269 |
 
 **Open.** A pool with no lease may take one on a full node if no other has room, or the gang would never get its rows. Two ranks and an executor on a lone slot with a store of 16 took 215 of 166. Only refusing such gangs would close that, and 0.7.0 runs them.
+Measured again, those two ranks took 170 with no dataset and no executor, so no turn-taking with the executor would fit. Keeping one place free would make a gang that has lost machines wait where it now trains.
 
 **Tests.** `tests/control/test_fitting.py`, and an expected failure in `test_taken_room.py`.
 

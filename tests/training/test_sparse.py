@@ -110,11 +110,9 @@ def test_only_touched_rows_are_sent_until_the_whole_table_is_cheaper(connected, 
         monkeypatch.setattr(api, "Member", FarMember)
     by_step = dl.train(partial(compare_with_dense, way=way), dl.range(10), workers=3).values[0]
     dense = (ROWS + 50) * WIDTH * 4
-    # The first steps also compare the losses' divisors.
-    by_step = [sizes[way != "DDP" and step < 8 :] for step, sizes in enumerate(by_step)]
     assert [len(sizes) for sizes in by_step[2:]] == [2, 3, 3, 2, 2, 1, 1, 3, 2, 2]
     assert sum(by_step[2]) < dense / 100 and sum(by_step[5]) < dense / 4
-    assert dense < sum(by_step[7]) < dense + 100
+    assert dense < sum(by_step[7]) < dense + 100 + 32 * 4  # With the digest of the losses' divisors.
 
 
 def train_sparsely(gang, way, name=None):

@@ -1,11 +1,14 @@
 """A rank counts by what is stated, or else by its rows. A loss that shows another divisor is refused."""
 
 import importlib
+import inspect
 from functools import partial
+from unittest import mock
 
 import pytest
 
 import drumline as dl
+from tests.training.programs import crash_once_saved
 
 torch = pytest.importorskip("torch")
 losses = importlib.import_module("drumline.torch.losses")
@@ -39,6 +42,12 @@ BY_ROWS = {
     "mixup": lambda x, y, w: y.sum() * cross_entropy(x, y),
     "a term on one rank": lambda x, y, w: cross_entropy(x, y) + (w.mean() if y.sum() == 1 else 0),
     "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y),
+    "one padding in each row": lambda x, y, w: cross_entropy(
+        torch.stack([x, x], 2), torch.stack([y, 0 * y - 100], 1)
+    ),
+    "in parts": lambda x, y, w: sum(
+        cross_entropy(*each) * len(each[1]) / len(y) for each in zip(x.split(3), y.split(3), strict=True)
+    ),
 }
 BY_OTHERS = {
     "class weights": lambda x, y, w: cross_entropy(x, y, CLASSES) / 4,
@@ -57,6 +66,7 @@ BY_OTHERS = {
 }
 HIDDEN = {
     "scaled beforehand": lambda x, y, w: (each_row(x, y) * (CLASSES[y] / CLASSES[y].sum())).sum(),
+    "a reciprocal": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() * (1 / (y > 0).sum()),
     "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y, CLASSES),
 }
 
@@ -80,6 +90,17 @@ def test_a_mean_by_rows_is_not_refused(way, sizes):
 def test_a_mean_by_something_else_is_refused(way):
     with pytest.raises(ValueError, match=r"divides by.*mean_by\(gang, loss, "):
         compare(BY_OTHERS[way], [4, 4, 4])
+
+
+def test_ignored_tokens_are_refused_between_ranks_with_other_rows():
+    with pytest.raises(ValueError, match=r"divides by 25% of its targets on one rank, and by 66.6+7% of"):
+        compare(BY_OTHERS["ignored tokens"], [4, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="other rows excuse another divisor")
+def test_so_is_a_mask():
+    with pytest.raises(ValueError, match="mean_by"):
+        compare(BY_OTHERS["a mask"], [4, 3])
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the graph does not show these divisors")
@@ -192,6 +213,124 @@ def test_so_does_a_loop_whose_first_averaging_comes_late(connected):
 
     with pytest.raises(Exception, match=r"class weights.*mean_by"):
         dl.train(fit, dl.range(24), workers=2)
+
+
+def pad_late(gang, way, then=lambda gang: None):
+    """Only one batch of one rank has an ignored token. Where batches add up, its step has no averaging."""
+
+    class Module(
+        importlib.import_module("lightning").LightningModule if way in LIGHTNING else torch.nn.Module
+    ):
+        def __init__(self):
+            super().__init__()
+            self.table = torch.nn.Embedding(3, 3, sparse=way == "sparse")
+            self.wide = torch.nn.Parameter(torch.zeros(2**19 if way == "large" else 1))
+
+        def forward(self, batch):
+            y = torch.as_tensor(batch["id"]).long() % 3
+            scores = self.table(y.clone()) + self.wide.sum()
+            if (gang.step, gang.rank) == (21, 1):
+                y[0] = -100
+            return cross_entropy(scores, y)
+
+        training_step = forward
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 0.1)
+
+    module = Module()
+    if way in LIGHTNING:
+        batches = 4 if way == "accumulating" else 1
+        return dl.lightning.Trainer(gang, 2, max_epochs=1, accumulate_grad_batches=batches).fit(module)
+    if way not in BY_HAND:
+        dl.torch.init_process_group(gang)
+        module = torch.nn.parallel.DistributedDataParallel(
+            module, skip_all_reduce_unused_params=way == "skips"
+        )
+        if way != "no hook":
+            module.register_comm_hook(gang, dl.torch.weigh_by_rows)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(2):
+            then(gang)
+            loss = module(batch) * (gang.batch_weight if way in ("weighted", "no hook") else 1)
+            if way == "grad":
+                module.wide.grad, module.table.weight.grad = torch.autograd.grad(loss, [*module.parameters()])
+            else:
+                loss.backward()
+            if way in BY_HAND and (way != "weighted" or gang.step % 4 == 3):
+                dl.torch.average_gradients(gang, module, weighted=way == "weighted")
+
+
+BY_HAND, LIGHTNING = ("plain", "weighted", "grad"), ("lightning", "accumulating")
+UNREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its divisors are not compared")
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        *(*TRAINERS, "weighted", "large", "sparse", "skips"),
+        *(pytest.param(each, marks=UNREAD) for each in ("grad", "no hook")),
+    ],
+)
+def test_a_divisor_that_first_shows_late_is_refused(connected, way):
+    importlib.import_module("torch._dynamo")
+    if way in LIGHTNING:
+        pytest.importorskip("drumline.lightning")
+    with pytest.raises(Exception, match=r"divides by . on one rank of 2 rows.*mean_by"):
+        dl.train(partial(pad_late, way=way), dl.range(120), workers=2)
+
+
+@pytest.mark.parametrize("way", ["plain", "weighted", "ddp", "large", "sparse"])
+def test_equal_divisors_need_no_exchange_of_their_own(connected, way):
+    def fit(gang):
+        with mock.patch.object(losses, "compare") as compared:
+            pad_late(gang, way)
+        return compared.call_count
+
+    # Only in the first averaging. The run ends before its padding.
+    assert dl.train(fit, dl.range(80), workers=2).values == [4 if way == "weighted" else 1] * 2
+
+
+def test_a_restart_before_the_averaging_does_not_lose_it(connected):
+    fit = partial(pad_late, way="weighted", then=partial(crash_once_saved, name="late", step=22))
+    with pytest.raises(Exception, match="mean_by"):
+        dl.train(fit, dl.range(120), workers=2, name="late", checkpoint_every=22)
+
+
+LAZY_PROGRAM = """
+import contextlib, os, time, torch, drumline as dl
+
+def fit(gang):
+    model = torch.nn.Linear(1, 1)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(2):
+            crash_once_saved(gang, "lazy", step=10, at=14)
+            model(torch.ones(len(batch["id"]), 1)).mean().backward()
+            dl.torch.average_gradients(gang, model)
+    return gang.generation
+
+assert dl.train(fit, dl.range(76), workers=2, name="lazy", checkpoint_every=10).values == [1, 1]
+"""
+
+
+def test_a_repeated_step_has_the_same_sum_though_the_loop_names_the_adapter_after_backward(shared_cluster):
+    program = shared_cluster.write(inspect.getsource(crash_once_saved) + LAZY_PROGRAM)
+    assert "came out differently" not in shared_cluster.run(program).stderr
+
+
+def test_a_sum_of_losses_may_hold_a_batch_of_other_rows(connected):
+    def fit(gang):
+        model, total = torch.nn.Linear(1, 1), 0
+        for epoch in gang.epochs(4):
+            for batch in epoch.batches(4):
+                total += model(torch.ones(len(batch["id"]), 1)).mean() * gang.batch_weight
+                if gang.step % 2:
+                    total.backward()
+                    dl.torch.average_gradients(gang, model, weighted=True)
+                    total = 0
+        return gang.step
+
+    assert dl.train(fit, dl.range(21), workers=2).values == [12, 12]
 
 
 def test_a_weight_that_is_given_is_believed(connected):

@@ -1,26 +1,31 @@
 """A rank's weight is what the loop states, or else its rows. A loss's graph may refuse that, and no more."""
 
+import contextlib
+import ctypes
 import functools
 import math
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from typing import Any, SupportsFloat, cast
 
+import numpy as np
 import torch
 from torch._compile import _disable_dynamo
 
 from drumline.torch.weights import checked
 from drumline.training.member.handle import Gang, running
 
-READ_STEPS = 8  # Ranks' counts can agree by chance in one. Later steps cost nothing, and are never refused.
+NO_BITS = np.zeros(0, np.float32)
+MOST_BATCHES = 1024  # Kept for the next averaging, which a loop that averages by itself never makes.
 _STATED = "drumline: stated"  # In the metadata of what `mean_by` returns.
-_BY_CLASS = -1.0  # Stands for a sum of class weights, which a batch without the rare class would not show.
+# A batch without the rare class would not show that sum as a number.
+_BY_CLASS = "the sum of its rows' class weights"
 _MEAN = 1  # Of a loss's `reduction`.
 _LINEAR = "MeanBackward", "SumBackward", "MulBackward", "DivBackward", "NegBackward", "StackBackward"
 
-# The divisors of this step's losses since the last averaging. A new replica would lack an earlier step's.
-_shown: dict[int, Counter[float]] = {}
+Divisor = float | str  # A text is one that the number of rows has no part in.
 
 
 @_disable_dynamo
@@ -42,26 +47,40 @@ def mean_by(gang: Gang, mean: torch.Tensor, weight: SupportsFloat) -> torch.Tens
     return scaled
 
 
-def refuse_other_means(gang: Gang, is_first: bool, is_stated: bool = False) -> None:
-    """Before an averaging by rows. A collective call in a run's first steps and its first averaging."""
-    # A run that an earlier release began goes on as it did.
-    if gang.size > 1 and (is_first or gang.step < READ_STEPS) and gang.adapter.tracker.began_in >= 7:
-        own = _shown.pop(gang.step, Counter())
-        compare(gang.all_gather((gang.batch_rows or 0, [] if is_stated else [*own.elements()])))
+@contextlib.contextmanager
+def refusing_other_means(gang: Gang, is_stated: bool = False) -> Iterator[np.ndarray]:
+    """Around an averaging, whose sum adds up the yielded bits in place. A collective call.
+
+    They are a digest of the divisors since the last averaging, so only ranks that differ need to send more.
+    """
+    if not _is_checked(gang):
+        yield NO_BITS
+        return
+    weights = gang.adapter.tracker.gradient_weights
+    own, weights.divisors = ({} if is_stated else weights.divisors or {}), {}
+    # In a first averaging, what was read depends on when this module was imported. No sum may show that.
+    is_first = weights.is_first(gang.step)
+    digest = 1 if is_first else zlib.crc32(repr({step: own[step][1] for step in own}).encode()) | 1
+    yield (bits := np.unpackbits(np.frombuffer(digest.to_bytes(4), np.uint8)).astype(np.float32))
+    if is_first or (bits % gang.size).any():
+        ranks = gang.all_gather(own)
+        for step in sorted({step for each in ranks for step in each}):
+            compare([each[step] for each in ranks if step in each])
 
 
-def compare(ranks: Sequence[tuple[int, list[float]]]) -> None:
+def compare(ranks: Sequence[tuple[int, list[Divisor]]]) -> None:
     """Ranks with equal rows have equal divisors in a mean by rows, though one may have further terms."""
-    alike = defaultdict(list)
+    alike: dict[str, list[Counter[Any]]] = defaultdict(list)
     for rows, shown in ranks:
-        alike[rows].append(Counter(shown))
-    for rows, each in alike.items():
-        if any(_BY_CLASS in divisors for divisors in each):
-            _refuse("the sum of its rows' class weights", "class_weights[target].sum()")
+        if _BY_CLASS in shown:
+            _refuse(_BY_CLASS, "class_weights[target].sum()")
+        alike[f"one rank of {rows} rows"].append(Counter(each for each in shown if type(each) is not str))
+        alike["one rank"].append(Counter(each for each in shown if type(each) is str))
+    for rank, each in alike.items():
         for some, more in pairwise(sorted(each, key=Counter.total)):
             if not some <= more:
-                shown_by = f"{min(some - more):g} on one rank of {rows} rows, and by {min(more - some):g}"
-                _refuse(f"{shown_by} on another", "mask.sum()")
+                one, other = (str(min(only)).removesuffix(".0") for only in (some - more, more - some))
+                _refuse(f"{one} on {rank}, and by {other} on another", "mask.sum()")
 
 
 def _refuse(divisor: str, example: str) -> None:
@@ -73,12 +92,13 @@ def _refuse(divisor: str, example: str) -> None:
     )
 
 
-def divisors_of(loss: torch.Tensor) -> Counter[float]:
+def divisors_of(loss: torch.Tensor) -> Counter[Divisor]:
     with torch.no_grad():
-        return Counter(each for each in _divisors_in(loss.grad_fn, loss.output_nr) if not math.isnan(each))
+        found = _divisors_in(loss.grad_fn, loss.output_nr)
+        return Counter(each for each in found if isinstance(each, str) or not math.isnan(each))
 
 
-def _divisors_in(*first: Any) -> Iterator[float]:
+def _divisors_in(*first: Any) -> Iterator[Divisor]:
     """It follows the operations on single numbers, and the scalings just inside a sum or a mean."""
     edges: list[Any] = [first]
     seen = set()
@@ -94,11 +114,8 @@ def _divisors_in(*first: Any) -> Iterator[float]:
             continue
         elif hasattr(node, "_saved_reduction"):
             if node._saved_reduction == _MEAN:
-                yield (
-                    _divisor_of_loss(node)
-                    if hasattr(type(node), "_saved_total_weight")
-                    else _size(*inputs[0])
-                )
+                has_classes = hasattr(type(node), "_saved_total_weight")
+                yield from _divisors_of_classes(node) if has_classes else [_size(*inputs[0])]
         elif (is_single := _size(*edge) == 1) or name.startswith(_LINEAR):
             if is_single and name.startswith("MeanBackward"):
                 yield _size(*inputs[0])
@@ -110,11 +127,14 @@ def _divisors_in(*first: Any) -> Iterator[float]:
                 edges += inputs
 
 
-def _divisor_of_loss(node: Any) -> float:
-    weights, total = _saved(node, "weight"), _saved(node, "total_weight")
-    if weights is not None and weights.min() != weights.max():
-        return _BY_CLASS
-    return math.nan if total is None else float(total)
+def _divisors_of_classes(node: Any) -> Iterator[Divisor]:
+    if (weights := _saved(node, "weight")) is not None and weights.min() != weights.max():
+        yield _BY_CLASS
+    if (total := _saved(node, "total_weight")) is not None:
+        yield float(total)
+    if (target := _saved(node, "target")) is not None and target.numel():
+        ignored = ctypes.c_int64(node._saved_ignore_index).value  # The graph gives it without a sign.
+        yield f"{100 * np.count_nonzero(target.numpy() != ignored) / target.numel():.7g}% of its targets"
 
 
 def _saved(node: Any, name: str) -> torch.Tensor | None:
@@ -128,11 +148,23 @@ def _size(node: Any, output: int) -> int:
     return math.prod(node._input_metadata[output].shape)
 
 
-def _is_read(gang: Gang) -> bool:
-    steps, is_nested = gang.adapter, torch._C._current_graph_task_id() != -1
-    if not steps.batch_rows or gang.size == 1 or steps.is_validating or is_nested:
-        return False
-    return gang.step < READ_STEPS or steps.tracker.gradient_weights.is_in_first_accumulation
+def _is_checked(gang: Gang) -> bool:
+    """A run that an earlier release began goes on as it did."""
+    return gang.size > 1 and not gang.adapter.is_validating and gang.adapter.tracker.began_in >= 7
+
+
+def _read(gang: Gang, rows: int, tensors: Any) -> None:
+    weights = gang.adapter.tracker.gradient_weights
+    shown = weights.divisors = weights.divisors or {}
+    if weights.has_several and gang.step - 1 not in shown:  # The loss may be a sum over those batches.
+        rows = weights.pending_rows
+    own = Counter(shown.get(gang.step, (rows, []))[1])
+    for loss in tensors if isinstance(tensors, Sequence) else [tensors]:
+        if isinstance(loss, torch.Tensor) and loss.numel() == 1:
+            own |= divisors_of(loss)
+    shown[gang.step] = rows, [*own.elements()]
+    if len(shown) > MOST_BATCHES:
+        del shown[next(iter(shown))]
 
 
 def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
@@ -141,13 +173,10 @@ def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
     @_disable_dynamo
     @functools.wraps(backward)
     def read_first(tensors: Any, *arguments: Any, **options: Any) -> None:
-        for gang in filter(_is_read, running):
-            own = _shown.get(gang.step, Counter())
-            for loss in tensors if isinstance(tensors, Sequence) else [tensors]:
-                if isinstance(loss, torch.Tensor) and loss.numel() == 1:
-                    own |= divisors_of(loss)
-            _shown.clear()
-            _shown[gang.step] = own
+        is_nested = torch._C._current_graph_task_id() != -1
+        for gang in filter(_is_checked, () if is_nested else running):
+            if rows := gang.adapter.batch_rows:
+                _read(gang, rows, tensors)
         backward(tensors, *arguments, **options)
 
     return read_first

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from drumline.torch.flat import flat_size, flat_type, flatten, unflatten
+from drumline.torch.losses import NO_BITS
 from drumline.torch.rows import distinct, unite, worth_narrowing
 from drumline.training.checkpoints.format import Touched
 from drumline.training.member.handle import Gang
@@ -28,11 +29,14 @@ class Term(NamedTuple):
     is_table: bool
 
 
-def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> list[Tensor | None]:
+def weighted_means(
+    gang: Gang, terms: Sequence[Term], counted: float | None, bits: np.ndarray = NO_BITS
+) -> list[Tensor | None]:
     """A mean is sparse if no rank's gradient is dense, and None if no rank has one. No weight gives sums.
 
     Sparse rows are added in the dense gradients' exchange, and get the bits that dense ones would. A row that
     a rank lacks is sent as -0.0, which changes no sum. Only a row that all ranks lack adds up to that.
+    `bits` are added up in place, in the same exchange.
     """
     use, weight = gang.adapter.tracker.table_use, 1 if counted is None else counted
     dtype = flat_type(each.like for each in terms)
@@ -52,7 +56,7 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
     # The weighted gradients, counts for each term, and the total weight. A rank counts 1 for a dense one,
     # and more than all ranks could for one that has to be gathered. Sparse rows have a count of their own.
     ends = list(accumulate([*sizes, len(terms), len(terms)], initial=0))
-    sums = np.empty(ends[-1] + 1, dtype)
+    sums = np.empty(ends[-1] + len(bits) + 1, dtype)
     *spans, counts, row_counts = (sums[start:end] for start, end in pairwise(ends))
     sums[ends[-3] :] = 0
     others: dict[int, Tensor] = {}
@@ -68,8 +72,9 @@ def weighted_means(gang: Gang, terms: Sequence[Term], counted: float | None) -> 
         elif gradient is not None:
             others[index] = gradient.detach().coalesce() if gradient.is_sparse else gradient.detach()
             counts[index] = gang.size + 1
-    sums[-1] = weight
+    sums[ends[-1] : -1], sums[-1] = bits, weight
     gang.all_reduce(sums, out=sums)
+    bits[:] = sums[ends[-1] : -1]
     total = 1 if counted is None else float(sums[-1]) or 1
     gathered = gang.all_gather((weight / total, others)) if (counts.astype(int) > gang.size).any() else []
 
