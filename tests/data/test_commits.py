@@ -376,6 +376,17 @@ def test_a_whole_commit_over_http_leaves_what_one_in_memory_does(s3_store, monke
     assert commit_twice(s3_store) == commit_twice(MemoryS3(monkeypatch))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="uploads are begun and filled in the commit")
+def test_a_table_is_shut_for_one_request_of_each_upload(s3_store):
+    def note(request):
+        if any("unfinished-write" in key for key in list(s3_store.objects)):
+            while_shut.append(request.action)
+
+    while_shut, s3_store.refuse = [], note
+    Table("s3://bucket/t", s3_store.options()).write("a0")
+    assert [each for each in while_shut if each in ("BEGIN", "FILL", "COMPLETE")] == ["COMPLETE"] * 2
+
+
 @pytest.mark.parametrize("code", ["", "NoSuchKey", "NoSuchBucket"])
 def test_a_listing_that_gets_404_is_never_taken_for_empty(s3_store, code):
     table = Table("s3://bucket/t", s3_store.options(max_retries=0))
