@@ -225,12 +225,18 @@ def test_a_partitions_columns_do_not_depend_on_its_writer(tmp_path, has_column):
     Table(tmp_path).write([1], partition_by="day")
     dl.from_polars(pl.DataFrame({"day": [2], "id": 2})[:, not has_column :]).write_parquet(tmp_path / "day=2")
     window = [tmp_path / "day=1", tmp_path / "day=2"]
-    assert [dl.read_parquet(each, hive_partitioning=False).collect().columns for each in window] == [
-        ["id"]
-    ] * 2
     for options in {}, {"missing_columns": "insert"}:
         assert dl.read_parquet(window, **options).collect().rows() == [(1, 1), (2, 2)]
     assert pd.read_parquet(tmp_path).shape == (2, 2)
+
+
+@pytest.mark.parametrize("columns", [["day", "id"], ["id"]])
+def test_without_hive_partitioning_rows_have_the_columns_that_they_were_written_with(tmp_path, columns):
+    rows = pl.DataFrame({"day": [2], "id": 7}).select(columns)
+    dl.from_polars(rows).write_parquet(tmp_path / "by folder/day=2")
+    dl.from_polars(rows).write_parquet(tmp_path / "by key", partition_by=columns[:-1] or None)
+    for folder in "by folder", "by key":
+        assert dl.read_parquet(tmp_path / folder, hive_partitioning=False).collect().equals(rows)
 
 
 @pytest.mark.parametrize("only_rows", [False, True])

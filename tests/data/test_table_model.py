@@ -42,7 +42,8 @@ class History:
         self.model = kept | {folder + below: ids for below, ids in contents.items() if ids}
 
     def rows(self, folder):
-        return dl.read_parquet(self.name + folder, hive_partitioning=False, **self.options)
+        only_ids = {"schema": {"id": pl.Int64}, "extra_columns": "ignore"}  # Some writes have no key.
+        return dl.read_parquet(self.name + folder, hive_partitioning=False, **only_ids, **self.options)
 
     def check(self, folder):
         wanted = sorted(itertools.chain(*self.within(folder).values()))

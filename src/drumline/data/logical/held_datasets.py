@@ -22,7 +22,6 @@ _ADDED = {
     "Listing": ("_large", "_earlier"),
     "TableListing": ("_large", "_earlier"),
     "HeaderOptions": ("wanted",),
-    "ParquetFormat": ("has_keys",),
     "ColumnRules": ("is_by_name",),
     "CsvColumnRules": ("is_by_name",),
 }

@@ -65,7 +65,6 @@ _REMOTE_BUFFER_BYTES, _REMOTE_BUFFERS_BYTES = 4 << 20, 8 << 20  # The most for o
 @dataclass(frozen=True)
 class ParquetFormat:
     rules: ColumnRules
-    has_keys: bool = True  # Whether the keys that a footer notes are columns.
 
     operator = "read_parquet"
     is_columnar = True
@@ -76,7 +75,7 @@ class ParquetFormat:
 
     def sample(self, storage: Storage, file: File, declared: Mapping[str, Any] | None) -> dict[str, Any]:
         columns, evidence = _sampled(storage, file, bool(declared))
-        return {**(columns.with_keys if self.has_keys else columns.schema), **evidence}
+        return {**columns.with_keys, **evidence}
 
     def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
         noted, held = set[str](), set[str]()
