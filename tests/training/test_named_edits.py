@@ -84,6 +84,31 @@ def test_an_edit_is_refused_until_it_is_named(edit, name, said, weight):
     assert train(name, True, **edit, epochs=3).steps == 6  # It is the run's own value by now.
 
 
+WRAPPED = """
+def fit(gang):
+    gang.track(total=(total := np.zeros(1)))
+    for epoch in gang.epochs(EPOCHS):
+        for _ in epoch.batches(10):
+            total += 1
+
+wrapper = lambda gang: fit(gang)
+"""
+
+
+@pytest.mark.parametrize(("wrapped", "said"), [(1, "no longer leads to"), (2, "now leads to")])
+def test_a_wrapper_that_comes_or_goes_is_named_as_a_function(wrapped, said):
+    def run(epochs, **options):
+        space = {"__name__": "__main__", "np": np, "EPOCHS": epochs}
+        exec(WRAPPED, space)
+        function = space["wrapper" if epochs == wrapped else "fit"]
+        return dl.train(function, dl.range(20), workers=1, name=f"wrapper{wrapped}", **options)
+
+    run(1)
+    with pytest.raises(dl.ResumeError, match=rf"<lambda>\(\) {said} the loop"):
+        run(2, resume=True)
+    assert run(2, resume=True, changed=["<lambda>()"]).steps == 4
+
+
 @pytest.mark.parametrize(
     "count", ["EPOCHS", "ARGS.epochs", "OPTIONS.epochs", "JOB.epochs", 'CONFIG["epochs"]', "literal"]
 )

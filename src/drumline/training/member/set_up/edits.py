@@ -81,6 +81,8 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
         elif not _is_a_limit(pair, now, (old, new), reach, resume):
             if pair.label != pair.name:
                 edits.unnamed[pair.label] = "has other contents"
+            elif _is_a_caller(pair):
+                edits.unnamed[name] = f"{'no longer' if pair.now is None else 'now'} leads to the loop"
             else:
                 edits.unnamed[name] = "has been edited" if of_code else change
     return edits
@@ -110,8 +112,13 @@ def kept_by(changed: Collection[str]) -> list[str]:
     return [each.removeprefix(NOT) for each in changed if each.startswith(NOT)]
 
 
+def _is_a_caller(pair: Pair) -> bool:
+    """A function above the loop that only one of the two starts has, such as a wrapper."""
+    return len(pair.path) == 1 and str(pair.path[0]).endswith(".<globals>") and None in (pair.first, pair.now)
+
+
 def is_code(pair: Pair, first: Record, now: Record) -> bool:
-    if len(pair.path) == 1 and str(pair.path[0]).endswith("()"):
+    if _is_a_caller(pair) or (len(pair.path) == 1 and str(pair.path[0]).endswith("()")):
         return True
     if module_in(pair.path[-1]):
         return True
