@@ -135,6 +135,65 @@ def test_a_run_that_has_stored_all_of_its_input_keeps_those_rows_whatever_the_in
     assert (night.totals(), len(night.text("rows"))) == ([200], 100)
 
 
+SPLIT = """
+    def fit(gang):
+        total = add_up(gang)
+        return total + gang.all_reduce(np.array([sum(float(e["id"].sum()) for e in gang.validation(2))]))[0]
+
+    @dl.step
+    def train():
+        die_at_checkpoint(meanwhile=swap)
+        rows = dl.read_csv("in.csv", row_index_name="at")
+        kept = rows.filter(pl.col("at") < 80).map_batches(counted, schema=rows.schema)
+        return later_run_of(fit, kept, validation=rows.filter(pl.col("at") >= 80))
+
+    dl.step(lambda train: tally(text=str(train.values[0])), name="tell")
+"""
+
+
+@pytest.mark.parametrize("value", [1, 2], ids=["another host's copy", "a replacement"])
+def test_a_run_does_not_validate_on_another_version_of_the_file_that_it_has_stored(night, value):
+    (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
+    code = night.write(SWAP.partition("    @dl.step")[0].format(value=value) + SPLIT).submit()
+    if value == 1:  # The run keeps its old blocks.
+        assert (code, night.text(), len(night.text("rows"))) == (0, "180.0", 80)
+    else:
+        assert code == 1 and "has changed its rows" in night.output
+
+
+def test_blocks_that_a_run_cannot_adopt_are_freed_before_it_ends(night):
+    (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
+    night.write(
+        SWAP.partition("    @dl.step")[0].format(value=1)
+        + """
+    def note_blocks():
+        from drumline.protocol.store_messages import ListObjects
+        from drumline.runtime.session.connecting import current_session
+        session = current_session()
+        listing = ListObjects(f"{session.caller.job}/data-train")
+        found = (session.run(session.pool.call(node.address, listing)) for node in session.nodes.values())
+        return {each.name for listed in found for each in listed}
+
+    def fit(gang):
+        def look(gang):
+            if gang.rank == 0 and gang.step == 5 and first_time("old"):
+                tally("old", " ".join(note_blocks()))
+            until = time.monotonic() + 60
+            while gang.generation and not note_blocks().isdisjoint(open("old").read().split()):
+                assert time.monotonic() < until, "the old blocks are still stored"
+                time.sleep(0.1)
+        return add_up(gang, on_step=look)
+
+    @dl.step
+    def train():
+        die_at_checkpoint(meanwhile=swap)
+        return later_run_of(fit, dl.read_csv("in.csv"), shuffle="blocks", deterministic=False)
+    """
+    )
+    assert night.submit() == 0 and "resumes from step" in night.output
+    assert night.text("old") and night.totals() == [200]
+
+
 def test_a_task_that_has_trained_never_runs_again(night):
     night.write("""
         @dl.remote

@@ -109,13 +109,25 @@ class BlockStream(Query):
         self._starting = self._starting or asyncio.create_task(self._plan())
         return len((await asyncio.shield(self._starting)).needs)
 
-    async def check_saved(self) -> None:
+    async def check_saved(self, only_files: bool = False) -> None:
         """Makes each saved partition again, and drops it. Raises `DataLostError` if one has other rows."""
         saved = [partition for partition in range(await self.start()) if self.known(partition)]
+        if only_files and FILES_READ in self.saved.choices:
+            return await self._check_scans()
         for start in range(0, len(saved), PARTITIONS_PER_CHECK):
             self.want(partitions := saved[start : start + PARTITIONS_PER_CHECK])
             await self.until(lambda: all(map(self.ready, self._wanted)))
             self.release(partitions)
+
+    async def _check_scans(self) -> None:
+        """It takes little room, since the stores are still full of the rows that the run keeps."""
+        for scan in self.scans:
+            for start in range(0, len(scan.needs), PARTITIONS_PER_CHECK):
+                self.demand(scan, tasks := range(len(scan.needs))[start : start + PARTITIONS_PER_CHECK])
+                await self.until(partial(scan.missing.isdisjoint, tasks))
+                self.withdraw(scan)
+                for task in tasks:
+                    self.engine.scheduler.release(scan, task)
 
     def want(self, partitions: Sequence[int]) -> None:
         """What to have ready, most urgent first. Nothing else is made, and lost ones are made again."""
