@@ -18,3 +18,6 @@ On the same machines the gang stepped again 10 s after its program's machine was
 A run that streams its input with no shuffle, or that loses its program before its first checkpoint, still reads its input again on such hosts.
 
 **Tests.** `tests/steps/test_stored_runs.py`. Its swapped file was scattered, and so wholly stored: that run now ends with the first file's total. The refusal is tested with `shuffle="blocks"`.
+
+**What the first fix broke.** An independent check (a model) replaced a file that both training and validation read. The run kept its old rows, validated on the new ones, and exited with 0.
+A run whose validation shares a file with it now makes its scans again, 256 at a time, and compares their digests. That costs one read of the input and little room, and the old blocks stay.
