@@ -23,7 +23,12 @@ def judge(record):
         print(f"{name}: {f'{len(found[name])} BREACHES' if name in found else 'held'}")
         for breach in found.get(name, [])[:5]:
             print(f"    {breach}")
-    return bool(found)
+    counts = check_writers.exercised(record) if checker is check_writers else {}
+    for name, count in counts.items():
+        print(f"{name}: {count or 'NONE'}")
+    verdict = "FAILED" if found else "PASSED" if all(counts.values()) else "INCOMPLETE"
+    print(verdict)
+    return verdict != "PASSED"
 
 
 def chosen_load(options, record, shared):

@@ -1,14 +1,16 @@
 """Holds a record of the third load against each promise, as `check.py` does."""
 
+import itertools
 import re
 from collections import Counter, defaultdict
 
 from tests.independent import check
 from tests.independent.check import LONGEST_HARM_S, grouped, was_harmed
-from tests.independent.writers import CONFLICT, REGISTERS
+from tests.independent.writers import CONFLICT, REGISTERS, RESTLESS, SHAPES
 
 STEPS = ["token", *REGISTERS, "announce", "calls", "report"]
 FIRST = "first"
+LATEST_END_S = 60  # Faults may hold up the end of a name for so long.
 
 
 def key_of(tag):
@@ -86,7 +88,9 @@ def refusals_write_nothing(record):
             yield f"{last['key']} was told that nothing was written, and {register} has its rows"
         # A paused process may note its tag late, so any of the key's tags may be the refused one.
         since = min(e["time"] for e in earlier if (e["key"], e["register"]) == (last["key"], register))
-        if register == "append" or all(confirmed.get((e["key"], register), since) < since for e in made):
+        if register.endswith("append") or all(
+            confirmed.get((e["key"], register), since) < since for e in made
+        ):
             yield f"{last['key']} was refused, though nobody else had changed {register}"
 
 
@@ -116,7 +120,7 @@ def kept_on_two_machines(record):
         listed = [
             each for kept in record["kept"] if kept["time"] < entry["time"] for each in kept["versions"]
         ]
-        for version in {each["version"] for each in listed if not each["name"].endswith("/keep")}:
+        for version in {each["version"] for each in listed if re.search("/(base|claim)", each["name"])}:
             if min((len(on) for (owner, _), on in holders.items() if owner == version), default=0) < 2:
                 yield f"{version} was not on two disks when all machines were killed"
     for end in record["kept at the end"]:
@@ -126,6 +130,37 @@ def kept_on_two_machines(record):
         yield from (
             f"lost copies were not replaced: {each}" for each in end["versions"] if each["copies"] < 2
         )
+
+
+def names_last_their_days(record):
+    """The days begin after the step has asked, and before the next step does anything."""
+    for (key,), looks in grouped(record["name sought"], "key").items():
+        asks = [entry for entry in record["keep asked"] if entry["key"] == key]
+        due = {
+            tag: min(e["time"] + e["for_s"] for e in asks if e["tag"] == tag) for tag in ("old", "renewed")
+        }
+        first = min(look["asked"] for look in looks)
+        latest = first + max(entry["for_s"] for entry in asks) + LATEST_END_S
+        for look in looks:
+            if not look["found"] and look["time"] < due["renewed"]:
+                yield f"{key} lost its name {due['renewed'] - look['time']:.1f} s early"
+        if any(look["found"] and look["asked"] > latest for look in looks):
+            yield f"{key} had its name long after its days"
+        if first < due["old"] and any(
+            e["key"] == key and e["renewed"] != ["old"] for e in record["outlasted"]
+        ):
+            yield f"{key} was made again, where it should have been reused"
+
+
+def readers_outlast_a_name(record):
+    for key in {e["key"] for e in record["name sought"]} - {e["key"] for e in record["outlasted"]}:
+        yield f"{key} could not read its rows once their days were over"
+    for entry in record["outlasted"]:
+        if [entry["old"], entry["new"]] != [["old"], ["new"]] or entry["renewed"] not in (
+            ["old"],
+            ["renewed"],
+        ):
+            yield f"{entry['key']} read other rows once their days were over: {entry}"
 
 
 def finished_steps_are_final(record):
@@ -168,11 +203,18 @@ def shapes_change_no_bit(record):
             yield f"{entry['key']} missed or repeated a row or a rank: {entry['values']}"
 
 
+def widths_stay_in_range(record):
+    shapes = {entry["key"]: (SHAPES | RESTLESS)[entry["shape"]] for entry in record["model"]}
+    for seat in record["seat"]:
+        if seat["key"] in shapes and seat["width"] > shapes[seat["key"]].get("slots_per_worker", [1])[-1]:
+            yield f"a member used more slots than it may: {seat}"
+
+
 def only_time_is_lost(record):
     yield from check.programs_finish(
         record, ["night", "model", "read", "read again", "version", "kept at the end"]
     )
-    reported = {entry["key"] for entry in record["night"] + record["model"]}
+    reported = {entry["key"] for entry in record["night"] + record["model"] + record["outlasted"]}
     yield from (f"{e['key']} gave no result" for e in record["submitted"] if e["key"] not in reported)
     cancels = [fault["time"] for fault in record["fault"] if fault["what"].startswith("cancel")]
     for entry in record["cancelled"]:
@@ -196,15 +238,50 @@ CHECKS = [
     versions_never_change,
     one_winner_of_a_name,
     kept_on_two_machines,
+    names_last_their_days,
+    readers_outlast_a_name,
     finished_steps_are_final,
     stored_runs_once,
     shapes_change_no_bit,
+    widths_stay_in_range,
     check.saved_on_two_machines,
     check.no_stale_answers,
     check.all_slots_or_none,
     check.bounded_stores,
     only_time_is_lost,
 ]
+
+
+def changes_of_width(record):
+    """Those of one process, between two of its steps."""
+    for seats in grouped(record["seat"], "key", "generation", "rank", "node").values():
+        widths = dict(sorted((seat["step"], seat["width"]) for seat in seats)).values()
+        yield from (pair for pair in itertools.pairwise(widths) if pair[0] != pair[1])
+
+
+def restarts_into_layouts(record):
+    """The gang ended a generation by choice, and its ranks then took steps on other nodes."""
+    names = {gang["run"]: gang["name"] for status in record["status"] for gang in status["gangs"]}
+    seats = grouped(sorted(record["seat"], key=lambda seat: seat["step"]), "key", "generation")
+    for event in (entry["event"] for entry in record["event"]):
+        if chosen := re.match(r"generation (\d+): .*it (tries|goes back)", event["text"]):
+            key, old = names.get(event["subject"]), int(chosen[1])
+            before = {seat["rank"]: seat["node"] for seat in seats[key, old]}
+            after = {seat["rank"]: seat["node"] for seat in reversed(seats[key, old + 1])}
+            if before and after and Counter(before.values()) != Counter(after.values()):
+                yield event
+
+
+def exercised(record):
+    """What a run must have had, or some checks have judged nothing."""
+    s3_writes = [key for key, register in confirmations(record) if register.startswith("s3_")]
+    ended = {look["key"] for look in record["name sought"] if not look["found"]}
+    return {
+        "changes of width": len([*changes_of_width(record)]),
+        "restarts into another layout": len([*restarts_into_layouts(record)]),
+        "Delta writes on S3": len(s3_writes),
+        "expiries of kept rows": len(ended & {entry["key"] for entry in record["outlasted"]}),
+    }
 
 
 def summary(record):
@@ -217,5 +294,8 @@ def summary(record):
         "nights": len(grouped(record["night"], "key")),
         "models": dict(Counter(shape for _, shape in grouped(record["model"], "key", "shape"))),
         "events": {kind: n for kind, n in events.items() if re.match("gang|replica", kind)},
+        "aimed at": dict(Counter(entry["at"] for entry in record["aimed"])),
+        "mishaps of S3 commits": dict(Counter(entry["mishap"] for entry in record["s3 commit"])),
+        "renewals": len({e["key"] for e in record["outlasted"] if e["renewed"] == ["old"]}),
         **{kind: len(record[kind]) for kind in kinds},
     }

@@ -64,8 +64,11 @@ def train_and_report(record, name, begin, report):
     dl.step(lambda done: report(done[name]), repeatable=True, name=f"report {name}")
 
 
-def with_its_calls(plant):
-    """In a step: the process that is first to make the step's calls runs `plant` once it has loaded them."""
+def with_its_calls(plant, always=False):
+    """In a step: the process that is first to make the step's calls runs `plant` once it has loaded them.
+
+    With `always`, so do those that go on with the calls.
+    """
     import os
 
     import drumline as dl
@@ -73,7 +76,7 @@ def with_its_calls(plant):
     from drumline.steps import making
 
     def loaded(call, attempt):
-        if int(os.environ["DRUMLINE_ATTEMPT"]) == attempt + 1:
+        if always or int(os.environ["DRUMLINE_ATTEMPT"]) == attempt + 1:
             make = making.side_by_side
             making.side_by_side = lambda calls: (dl.connect(), plant(), make(calls))[-1]
         return call

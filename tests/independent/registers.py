@@ -1,11 +1,14 @@
 """The submitted programs of the third load, which write Delta tables and kept rows, and train on them.
 
-Each of four *registers* holds a list of tags. A write adds one fresh tag, so a write that is lost, made
+Each of six *registers* holds a list of tags. A write adds one fresh tag, so a write that is lost, made
 twice, made in part or made over another's shows in the rows themselves.
 """
 
+import contextlib
 import functools
+import json
 import os
+import random
 import secrets
 import sys
 import time
@@ -13,18 +16,21 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
+import psutil
 from program import connect, declare, digest, note, with_its_calls
 
 import drumline as dl
 
 ROWS, BASE_ROWS, WORKERS, DAYS = 3000, 18_000, 4, 1
-REGISTERS = "append", "merge", "overwrite", "keep"
+TABLES = "append", "merge", "overwrite", "s3_append", "s3_merge"
+REGISTERS = *TABLES, "keep"
 SHAPES = {
     "plain": {},
     "range": {"slots_per_worker": (1, 3)},
     "shared": {"min_workers": 2},
     "replicas": {"replicas": 2},
 }
+RESTLESS = {"restless": {"slots_per_worker": (1, 3)}, "restless-shared": {"min_workers": 2}}
 
 
 def slowly(frame):
@@ -41,8 +47,16 @@ def extended(rows, tag):
     return rows.with_columns(pl.col("tags") + f" {tag}").map_batches(slowly)
 
 
+def place(register, folder):
+    """A table's path, and the options that reach it."""
+    if register.startswith("s3_"):
+        return f"s3://lake/{register}", {"storage_options": json.loads((folder / "s3.json").read_text())}
+    return folder / register, {}
+
+
 def opened(register, folder):
-    return dl.kept(f"{folder.name}/keep") if register == "keep" else dl.read_delta(folder / register)
+    path, options = place(register, folder)
+    return dl.kept(f"{folder.name}/keep") if register == "keep" else dl.read_delta(path, **options)
 
 
 def content(register, rows):
@@ -56,19 +70,19 @@ def content(register, rows):
     groups = rows.partition_by("tags", as_dict=True)
     if any(sorted(each["id"]) != list(ids) for each in groups.values()):
         return None
-    if register == "append":
+    if register.endswith("append"):
         return sorted(tags for (tags,) in groups)
     return next(iter(groups))[0].split() if len(groups) == 1 else None
 
 
 def write(register, folder, tag):
     """The call that adds a tag, as a function and its arguments."""
-    path = folder / register
-    if register == "append":
-        return functools.partial(fresh(tag).write_delta, path, mode="append")
+    path, options = place(register, folder)
+    if register.endswith("append"):
+        return functools.partial(fresh(tag).write_delta, path, mode="append", **options)
     rows = opened(register, folder)
-    if register == "merge":
-        return functools.partial(extended(rows, tag).write_delta, path, mode="merge", on="id")
+    if register.endswith("merge"):
+        return functools.partial(extended(rows, tag).write_delta, path, mode="merge", on="id", **options)
     if register == "overwrite":
         rows = extended(rows.filter(part=1), tag)
         return functools.partial(rows.write_delta, path, mode="overwrite", partitions={"part": [1]})
@@ -80,8 +94,8 @@ def base(rows):
 
 
 def set_up(record, folder, key, epochs):
-    for register in REGISTERS[:3]:
-        fresh("first").write_delta(folder / register, partition_by="part")
+    for path, options in (place(register, folder) for register in TABLES):
+        fresh("first").write_delta(path, partition_by="part", **options)
     fresh("first").keep(f"{folder.name}/keep", days=DAYS)
     rows = base(dl.range(BASE_ROWS, blocks=8)).keep(f"{folder.name}/base", days=DAYS)
     run = dl.train(functools.partial(fit, int(epochs), 0), rows, workers=WORKERS, name=key)
@@ -102,6 +116,12 @@ def attempt():
     return int(os.environ["DRUMLINE_ATTEMPT"])
 
 
+def aim(record, machine, what):
+    """Tells the rig, which aims faults at that machine or at the leader."""
+    (draft := Path(record, secrets.token_hex(8))).write_text(f"{machine} {what}")
+    draft.replace(Path(record, "writing"))
+
+
 def night(record, folder, key, number):
     """Nights of one number race for one name, and all nights race for the registers."""
     say = functools.partial(note, record, key=key)
@@ -114,10 +134,8 @@ def night(record, folder, key, number):
             return fn(done)
 
     def draw_fire(step):
-        """Tells the rig, which aims faults at this process."""
         say("calling", step=step, attempt=attempt())
-        (draft := Path(record, secrets.token_hex(8))).write_text(f"{os.environ['DRUMLINE_NODE']} {step}")
-        draft.replace(Path(record, "writing"))
+        aim(record, os.environ["DRUMLINE_NODE"], step)
 
     def store(register, done):
         say("stored", register=register, tag=(tag := f"{key}.{secrets.token_hex(3)}"))
@@ -151,6 +169,41 @@ def is_sluggish():
     return os.environ.get("MACHINE") == f"m{int(time.time() / 15) % 5}"
 
 
+def tell_seat(gang):
+    """A member's forks are the helpers on its further slots."""
+    own, width = psutil.Process(), 1
+    for child in own.children():
+        with contextlib.suppress(psutil.Error):
+            width += child.cmdline() == own.cmdline()
+    seat = {"generation": gang.generation, "step": gang.step, "rank": gang.rank, "width": width}
+    print("seat", json.dumps(seat | {"node": os.environ.get("MACHINE")}))
+
+
+def make_restless(record):
+    """A gang tries a layout only in a long, calm run. This one soon tries any, and stays or not by chance."""
+    from drumline.training.driver.shape import policy, spells
+
+    def layouts(forecast, real=policy.Forecast.layouts):
+        others = [each for each in real(forecast) if each != forecast.shape]
+        return random.sample(others, min(len(others), 1))
+
+    def try_layout(self, earlier, later, to_beat, *rest, real=policy.Policy._try_layout):
+        return real(self, earlier, later, 0.5, *rest)
+
+    def order_restart(self, shape, forecast, why, real=policy.Policy._order_restart):
+        policy.TIE = random.choice([0.01, 100])
+        aim(record, random.choice([*shape]), "layout")
+        real(self, shape, forecast, why)
+
+    spells.SPELL_S, policy.TRIAL_SPELLS, policy.CHECK_AGAIN_S = 0.25, 8, 2
+    policy.Forecast.layouts, policy.Policy._order_restart = layouts, order_restart
+    policy.Forecast.ratio = lambda self, shape: 1 if shape == self.shape else 0.01
+    policy.Forecast.swaps = lambda self, seats: ({}, self.shape)
+    policy.Policy._try_layout, policy.Policy._affords = try_layout, lambda *_: True
+    policy.Policy._try_last_resort = lambda *_: False
+    policy.Ledger.error_of = policy.Ledger.rests_from_layouts = lambda *_: None
+
+
 def fit(epochs, pace_s, gang):
     """It writes nothing down, since a rank that appends to a file is never moved."""
     weights, seen = np.zeros(32), np.zeros((epochs, BASE_ROWS), np.int8)
@@ -171,13 +224,17 @@ def fit(epochs, pace_s, gang):
             wrong_sums += int((steps != gang.step + 1).any() or counts.sum() != total[-1])
             weights[:] = 0.99 * weights + total[:-1] / total[-1]
             np.add.at(seen[epoch.index], batch["id"], 1)
+            if gang.step % (10 if pace_s else 500) == 5:
+                tell_seat(gang)
     times = np.unique(gang.all_reduce(seen.astype(np.int64))).tolist()
     return {"bits": digest(np.append(weights, seen)), "times": times, "wrong_sums": wrong_sums}
 
 
 def model(record, folder, key, shape, epochs, pace_s):
     def run():
-        rows, options = dl.kept(f"{folder.name}/base"), SHAPES[shape]
+        rows, options = dl.kept(f"{folder.name}/base"), (SHAPES | RESTLESS)[shape]
+        if shape in RESTLESS:
+            with_its_calls(lambda: make_restless(record), always=True)
         fn = functools.partial(fit, int(epochs), float(pace_s))
         return dl.later(dl.train, fn, rows, workers=WORKERS, name=key, **options)
 

@@ -96,6 +96,7 @@ class Machine:
 class Rig:
     def __init__(self, folder, workload, seed):
         os.environ.update(DRUMLINE_ADDRESS=CONTROLLERS, DRUMLINE_TOKEN=secrets.token_hex(32))
+        os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
         self.network = Network(CLIENT + 1)
         self.network.hosts[CLIENT].enter()
         self.record, self.sample, self.random = workload.record, workload.sample, random.Random(seed)

@@ -4,6 +4,7 @@ The load's faults are left to `python -m tests.independent local --writers`.
 """
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -23,18 +24,26 @@ def record(tmp_path_factory):
     with contextlib.closing(Cluster(root)) as cluster, pytest.MonkeyPatch.context() as patch:
         patch.setenv("DRUMLINE_DIR", str(cluster.up(nodes=2, slots=2, memory="128MB").dir))
         load = Writers(root / "record", root)
-        load.epochs = 1
+        load.epochs, load.late_s = 1, 0
         load.run_clean()
-        load.job(NIGHT, "night", 0, series="a")
+        with ThreadPoolExecutor() as threads:
+            threads.submit(load.job, "record-expiry0", "expiry", 1)
+            load.job(NIGHT, "night", 0, series="a")
         load.visit("visit", "keep")
         load.is_repaired()
         load.read_last_checkpoints()
         load.wait_until_idle()
+        load.store.shutdown()
+        load.store.server_close()
     return check.read(root / "record")
 
 
 def test_every_promise_holds_without_faults(record):
     assert check.breaches(record, check_writers.CHECKS) == {}
+
+
+def test_the_summary_tells_what_the_load_lacked(record):
+    assert list(check_writers.exercised(record).values()) == [0, 0, 2, 1]
 
 
 def reads(record, register):
@@ -70,6 +79,16 @@ def keep_one_disk(record):
     record["disks"][0]["disks"].pop("m1")
 
 
+def seek(record, after_s, found):
+    at = record["keep asked"][0]["time"] + after_s
+    record["name sought"].append(record["name sought"][0] | {"asked": at, "time": at, "found": found})
+
+
+def make_again(record):
+    seek(record, 0, found=True)
+    record["outlasted"][0]["renewed"] = ["renewed"]
+
+
 def begin_a_run_twice(record):
     gangs = record["status"][-1]["gangs"]
     gangs.append(gangs[0] | {"run": "r99"})
@@ -87,6 +106,8 @@ def fail(record, kind, **facts):
 DOCTORED = {
     "an append made twice": ("each_write_once", lambda r: last(r, "append").append(f"{NIGHT}.0")),
     "a lost merge": ("each_write_once", lambda r: last(r, "merge").pop()),
+    "an append to S3 made twice": ("each_write_once", lambda r: last(r, "s3_append").append(f"{NIGHT}.0")),
+    "a lost merge on S3": ("each_write_once", lambda r: last(r, "s3_merge").pop()),
     "kept rows replaced unread": ("each_write_once", lambda r: last(r, "keep").pop(1)),
     "half a commit": ("writes_are_whole", lambda r: r["version"][0].update(tags=None)),
     "a commit too many": ("writes_are_whole", lambda r: r["version"].append(r["version"][-1])),
@@ -100,6 +121,11 @@ DOCTORED = {
     "two winners": ("one_winner_of_a_name", lambda r: r["night"].append(r["night"][0] | {"claim": ["b"]})),
     "kept on one disk": ("kept_on_two_machines", keep_one_disk),
     "a lost name": ("kept_on_two_machines", lambda r: r["kept at the end"][0]["versions"].pop()),
+    "a name that ends early": ("names_last_their_days", lambda r: seek(r, 0, found=False)),
+    "a name that never ends": ("names_last_their_days", lambda r: seek(r, 1e6, found=True)),
+    "living rows made again": ("names_last_their_days", make_again),
+    "new rows for an old reader": ("readers_outlast_a_name", lambda r: r["outlasted"][0].update(old=["new"])),
+    "a member that is too wide": ("widths_stay_in_range", lambda r: shift(r["seat"][0], "width")),
     "a second result": ("finished_steps_are_final", lambda r: step(r, "keep").update(token="")),
     "a skipped step": ("finished_steps_are_final", lambda r: step(r, "keep")["done"].pop()),
     "a finished step run again": ("finished_steps_are_final", lambda r: run_again(r, "token", 2)),

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import random
 import re
@@ -13,10 +14,11 @@ from pathlib import Path
 import polars as pl
 
 from tests.independent.program import note
+from tests.independent.store import Store
 from tests.independent.workload import LOST_AT_ITS_TOP, PATIENCE, Workload, command
 
 sys.path.append(str(HERE := Path(__file__).parent))  # Submitted programs import their neighbours by name.
-from registers import REGISTERS, SHAPES, content
+from registers import REGISTERS, RESTLESS, SHAPES, TABLES, content
 
 UNREACHABLE, CANCELLED = 69, 125
 WRITE_S = 0.8  # About as long as a write takes.
@@ -39,7 +41,7 @@ def comes_true(condition, seconds):
 class Writers(Workload):
     slots = 3
     more_faults = (*AIMED, "slow:longest", "slow:longest")
-    epochs, pace_s = 3, 0.012
+    epochs, pace_s, kept_s, late_s = 3, 0.012, 20, 6
 
     def __init__(self, record, shared):
         super().__init__(record, shared)
@@ -47,13 +49,22 @@ class Writers(Workload):
         self.words = self.record, self.tables
 
     def run_clean(self):
+        self.store = Store(self.record, self.late_s)
+        self.tables.mkdir()
+        (self.tables / "s3.json").write_text(json.dumps(self.store.s3.options()))
         words = *self.words, "set_up", f"{self.prefix}-clean", self.epochs
         self.finish("clean", process := self.start("clean", HERE / "registers.py", *words))
         if process.returncode != 0:
             raise RuntimeError(f"The clean run failed. Its logs are in {self.record}")
+        self.note_seats(f"{self.prefix}-clean", (self.record / "clean.log").read_text())
+
+    def note_seats(self, key, output):
+        for seat in re.findall(r"seat (\{[^{}\n]*\})", output):
+            note(self.record, "seat", key=key, **json.loads(seat))
 
     def loads(self):
-        return [lambda: self.nights("a"), lambda: self.nights("b"), self.models, self.visits]
+        nights = [lambda: self.nights("a"), lambda: self.nights("b")]
+        return [*nights, self.models, self.restless_models, self.expiries, self.visits]
 
     def nights(self, series):
         for number in self.rounds():
@@ -65,6 +76,14 @@ class Writers(Workload):
         for number, shape in zip(self.rounds(), itertools.cycle(random.sample([*SHAPES], len(SHAPES)))):
             self.job(f"{self.prefix}-model{number}", "model", shape, self.epochs, self.pace_s)
 
+    def restless_models(self):
+        for number, shape in zip(self.rounds(), itertools.cycle(RESTLESS)):
+            self.job(f"{self.prefix}-restless{number}", "model", shape, self.epochs, self.pace_s / 2)
+
+    def expiries(self):
+        for number in self.rounds():
+            self.job(f"{self.prefix}-expiry{number}", "expiry", self.kept_s, series="expiry")
+
     def visits(self):
         for number, register in zip(self.rounds(), itertools.cycle(REGISTERS)):
             self.visit(f"visit{number}", register)
@@ -75,7 +94,8 @@ class Writers(Workload):
 
     def job(self, key, program, *words, series=None):
         """Submit a key until it has finished, doing as each message says. The judge must agree with each."""
-        line = [HERE / "registers.py", "--", *self.words, program, key, *words]
+        script = "expiry.py" if program == "expiry" else "registers.py"
+        line = [HERE / script, "--", *self.words, program, key, *words]
         options, redo, step = ["--key", key, *["--series", series] * bool(series)], [], None
         deadline = time.monotonic() + 2 * PATIENCE
         while True:
@@ -84,6 +104,7 @@ class Writers(Workload):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(min(PATIENCE, deadline - time.monotonic()))
             output, code = (self.record / f"{name}.log").read_text(), process.returncode
+            self.note_seats(key, output)
             step = [step, *re.findall(r"drumline: step (\w+)", output)][-1]
             facts = {"key": key, "since": since, "step": step, "output": output[-1500:]}
             if code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in output:
@@ -114,13 +135,20 @@ class Writers(Workload):
         if not comes_true(flag.exists, 30):
             return None
         machine, register = flag.read_text().split()
-        log = self.tables / register / "_delta_log"
-        if not log.exists() or chance.random() < 0.4:
+        note(self.record, "aimed", at=register)
+        if register not in TABLES or chance.random() < 0.4:
             time.sleep(chance.uniform(0, WRITE_S))
         else:
-            before = set(log.glob("*.json"))
-            comes_true(lambda: set(log.glob("*.json")) != before, 5)
+            before = self.commits(register)
+            comes_true(lambda: self.commits(register) != before, 5)
         return machine
+
+    def commits(self, register):
+        log = f"{register}/_delta_log"
+        return {
+            *self.tables.glob(f"{log}/*.json"),
+            *(k for k in [*self.store.s3.objects] if k.startswith(log)),
+        }
 
     def is_repaired(self):
         versions = command("kept")
@@ -136,7 +164,8 @@ class Writers(Workload):
 
         self.visit("last", "nothing")
         note(self.record, "kept at the end", versions=command("kept"))
-        for register in REGISTERS[:3]:
+        self.store.copy_to(self.tables)
+        for register in TABLES:
             path = str(self.tables / register)
             for version in range(deltalake.DeltaTable(path).version() + 1):
                 try:
