@@ -195,9 +195,9 @@ def stored_runs_once(record):
 
 
 def shapes_change_no_bit(record):
-    clean = [entry["values"] for entry in record["model"] if entry["key"].endswith("-clean")]
+    clean = {e["epochs"]: e["values"] for e in record["model"] if e["key"].endswith("-clean")}
     for entry in record["model"]:
-        if entry["values"] not in clean[:1]:
+        if entry["values"] != clean.get(entry["epochs"]):
             yield f"{entry['key']}, as {entry['shape']}, ended with other bits than the clean run"
         if any(value["times"] != [1] or value["wrong_sums"] for value in entry["values"]):
             yield f"{entry['key']} missed or repeated a row or a rank: {entry['values']}"

@@ -98,8 +98,10 @@ def set_up(record, folder, key, epochs):
         fresh("first").write_delta(path, partition_by="part", **options)
     fresh("first").keep(f"{folder.name}/keep", days=DAYS)
     rows = base(dl.range(BASE_ROWS, blocks=8)).keep(f"{folder.name}/base", days=DAYS)
-    run = dl.train(functools.partial(fit, int(epochs), 0), rows, workers=WORKERS, name=key)
-    note(record, "model", key=key, shape="plain", values=run.values, generations=run.generations)
+    for count in {1, int(epochs)}:
+        name = key if count == int(epochs) else key.replace("-clean", "-short-clean")
+        run = dl.train(functools.partial(fit, count, 0), rows, workers=WORKERS, name=name)
+        note(record, "model", key=name, shape="plain", epochs=count, values=run.values)
 
 
 def census(gang):
@@ -242,7 +244,7 @@ def model(record, folder, key, shape, epochs, pace_s):
 
     @dl.step(repeatable=True)
     def report(run):
-        note(record, "model", key=key, shape=shape, values=run.values, generations=run.generations)
+        note(record, "model", key=key, shape=shape, epochs=int(epochs), values=run.values)
 
 
 if __name__ == "__main__":

@@ -78,7 +78,7 @@ class Writers(Workload):
 
     def restless_models(self):
         for number, shape in zip(self.rounds(), itertools.cycle(RESTLESS)):
-            self.job(f"{self.prefix}-restless{number}", "model", shape, self.epochs, self.pace_s / 2)
+            self.job(f"{self.prefix}-restless{number}", "model", shape, 1, self.pace_s)
 
     def expiries(self):
         for number in self.rounds():
