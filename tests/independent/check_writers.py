@@ -203,8 +203,25 @@ def shapes_change_no_bit(record):
             yield f"{entry['key']} missed or repeated a row or a rank: {entry['values']}"
 
 
+def options_by_key(record):
+    return {entry["key"]: (SHAPES | RESTLESS)[entry["shape"]] for entry in record["model"]}
+
+
+def all_slots_or_none(record):
+    """With `min_workers`, a gang is whole once all its ranks run, on that many slots or more."""
+    shapes = options_by_key(record)
+
+    def judged(gang):
+        least = shapes.get(gang["name"], {}).get("min_workers")
+        shares = least and gang["state"] == "running" and len(gang["members"]) == gang["slots_needed"]
+        return gang | {"slots_needed": least} if shares else gang
+
+    samples = [status | {"gangs": [*map(judged, status["gangs"])]} for status in record["status"]]
+    return check.all_slots_or_none(record | {"status": samples})
+
+
 def widths_stay_in_range(record):
-    shapes = {entry["key"]: (SHAPES | RESTLESS)[entry["shape"]] for entry in record["model"]}
+    shapes = options_by_key(record)
     for seat in record["seat"]:
         if seat["key"] in shapes and seat["width"] > shapes[seat["key"]].get("slots_per_worker", [1])[-1]:
             yield f"a member used more slots than it may: {seat}"
@@ -246,7 +263,7 @@ CHECKS = [
     widths_stay_in_range,
     check.saved_on_two_machines,
     check.no_stale_answers,
-    check.all_slots_or_none,
+    all_slots_or_none,
     check.bounded_stores,
     only_time_is_lost,
 ]

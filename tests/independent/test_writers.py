@@ -94,6 +94,21 @@ def begin_a_run_twice(record):
     gangs.append(gangs[0] | {"run": "r99"})
 
 
+def share_too_few_slots(record):
+    status, record["model"][0]["shape"] = record["status"][-1], "shared"
+    gang = status["gangs"][0] | {"name": "record-clean", "state": "running", "members": [{}] * 4}
+
+    def hold(slots):
+        record["status"] = [
+            status | {"asked": at, "time": at, "gangs": [gang | {"slots_held": slots, "slots_needed": 4}]}
+            for at in (0, 11)
+        ]
+
+    hold(2)
+    assert not list(check_writers.all_slots_or_none(record))
+    hold(1)
+
+
 def model(record, **changes):
     clean = record["model"][0]
     record["model"].append(clean | {"key": "other", "values": [each | changes for each in clean["values"]]})
@@ -126,6 +141,7 @@ DOCTORED = {
     "living rows made again": ("names_last_their_days", make_again),
     "new rows for an old reader": ("readers_outlast_a_name", lambda r: r["outlasted"][0].update(old=["new"])),
     "a member that is too wide": ("widths_stay_in_range", lambda r: shift(r["seat"][0], "width")),
+    "fewer slots than the minimum": ("all_slots_or_none", share_too_few_slots),
     "a second result": ("finished_steps_are_final", lambda r: step(r, "keep").update(token="")),
     "a skipped step": ("finished_steps_are_final", lambda r: step(r, "keep")["done"].pop()),
     "a finished step run again": ("finished_steps_are_final", lambda r: run_again(r, "token", 2)),
