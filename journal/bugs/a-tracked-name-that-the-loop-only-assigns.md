@@ -8,6 +8,6 @@ A loop tracked `best`, assigned it a new array in one step, and never read it. A
 
 **Fix.** A checkpoint also holds each variable that has given a tracked name its new object. The arrays are stored once, as before. Counting all such variables as live was rejected on paper: it would add them to the record of set-up, which older checkpoints lack.
 
-**Still open.** A checkpoint of 0.7.0 or earlier lacks the variable, so a run that goes on from one loses that value until its loop next assigns it.
+**Checkpoints of 0.7.0** lack the variable, but have its state, from which a restore makes the object again. An array that another variable shares is that same array. Otherwise, if the state equals other state of the loop, the checkpoint cannot tell `best = weights` from `best = weights.copy()`. Then the resume is refused until `changed` names it as a copy.
 
-**Tests.** The last two in `tests/training/test_unnamed_reads.py`.
+**Tests.** The last two in `tests/training/test_unnamed_reads.py`, and `tests/formats/test_assigned_only.py` with disks that 0.7.0 wrote.

@@ -22,13 +22,14 @@ Two analyses take a value that the loop's code does not name to be unread. Both 
 
 That mends patterns, comparisons, formats and hashes. Its cost is that a loop which formats all of `args` needs `args.resume` named, as one that prints it already did.
 
-**Still open:** a library that reads the caller's frame is handed nothing, so no escape shows. Any call may do that, and counting all of a frame would refuse `args.resume` again. A sound rule must observe the read, or have the program state its limits and its `resume` flag apart from its settings.
+A second look found seven more programs whose edit passed: a list's `count`, of a new list and of set-up's, a call of `__repr__`, `dict(pairs)`, `del table[key]`, a key of set-up's dict, and a member of set-up's set.
+A library's method now gets its owner as it gets its arguments, and a dict gets its keys. The record had nothing at all of a set's members that are objects, and now has a digest of their fields.
 
 ## A restart loses a variable
 
 A checkpoint holds only live variables. One that the loop assigns, and that only `pl.sql("select step from last")` reads in the next step, is not live. After a crash it had its value from set-up, and a sum was 52 in place of 55.
 
-Now a restore puts a stand-in in each dead variable that the loop assigns, so the read fails. That makes the run fail where it should go on, which is still a known issue.
+A restore puts a stand-in in each dead variable that the loop assigns and the checkpoint lacks, also if it is unbound.
 
 | Rule | Outcome |
 |---|---|
@@ -37,6 +38,32 @@ Now a restore puts a stand-in in each dead variable that the loop assigns, so th
 | A stand-in that holds the old value | Chosen. The value lives as long as before, and no checkpoint changes, so those of 0.7.0 are covered |
 
 Each of the two restores covers only its own loop, since the code between the epoch's start and its batches runs again. Cells and globals are always saved. Variables that a tracked name follows are left to the tracker.
-`pl.sql` passes over the stand-in, so it can still find a global or a caller's frame of the same name.
 
-**Tests.** `tests/training/test_unnamed_reads.py`, and two expected failures in `tests/training/test_open_bugs.py`.
+## A library reads the frame
+
+A query is handed nothing, so no analysis sees what it reads. It took edited values, values that set-up had made otherwise, and a caller's variable in place of a stand-in.
+
+| Rule | Outcome |
+|---|---|
+| Watch audit events | Tried. `f_locals` raises none. Polars asks `sys._getframe` only for its own frame, and walks up from there |
+| Count every word of a text as a read | On paper: a message with the word "epochs" would refuse more epochs, and a text from a file would still be missed |
+| Count all of a frame, once it is read | On paper: Polars and pandas copy all variables, so any query would refuse more epochs |
+| Refuse when a doubtful name is looked up | On paper: pandas also looks up each column's name among the variables |
+| Withhold the doubtful values | Chosen |
+
+From the loop's start, a member gives the class of frames another `f_locals` (`frame_reads.py`). For a user's function it returns a copy, in which:
+
+- a value that cannot be vouched for is a stand-in, whose use ends the run with the name to pass. So is a caller's variable of that name;
+- a small value that a restart has made otherwise is the first again;
+- each name is a subclass of `str` that notices a look-up. Later checkpoints hold such a variable, if the loop assigns it.
+
+`unnamed.py` finds the doubts: each difference that `Reach` let pass, all that holds one, and each unrecorded variable or global whose digest differs or is missing. Checkpoints pass them on, since the query may run only after the next resume.
+Only a variable that some text spells gets a digest, so a large unused table costs no time. That test can only refuse.
+
+The tests found one more form: a data frame that the loop changes in place comes back as a new object, which a dead second name for it did not follow. Such a variable is now saved.
+
+**Cost.** A step that reads no frame runs no new code. With 15 variables, on a loaded machine, three alternate rounds of 1,000 `pl.sql` calls took 1,331, 1,128 and 1,196 µs of CPU each before, and 1,409, 1,247 and 1,303 after. For pandas' `query` that was 601, 680 and 542, and then 588, 687 and 634. It has run only on Python 3.11.
+
+**Still open.** Silent: a library that reads only `f_globals`, which every log line and warning reads too, and an edit of a set's member that is hashed by address. Refused: a variable that no query had read by the checkpoint, and a name that no text spells.
+
+**Tests.** `tests/training/test_unnamed_reads.py`, `test_queried_variables.py`, and four expected failures in `test_open_bugs.py`.

@@ -1,5 +1,7 @@
 """Wrong results and failures of the training loop that docs/known-issues.md lists."""
 
+import sys
+
 import polars as pl
 import pytest
 
@@ -30,29 +32,63 @@ def test_other_workers_are_not_refused_for_the_last_loss():
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
 
 
-@known("the loop's code does not name the value", raises=pytest.fail.Exception)
-def test_an_edit_that_only_a_query_names_is_refused():
-    def fit(gang, epochs, cut):
-        total, lookup = 0, pl.select(x=cut)  # noqa: F841
-        for epoch in gang.epochs(epochs):
-            for _ in epoch.batches(60):
-                total += pl.sql("select x from lookup", eager=True).item()
-        return total
-
-    train(lambda gang: fit(gang, 1, 1), "lookup", 1)
-    with pytest.raises(dl.ResumeError, match="lookup"):
-        train(lambda gang: fit(gang, 2, 5), "lookup", 1, resume=True)
-
-
-@known("the loop's code does not read the variable", raises=dl.TaskError)
-def test_a_variable_that_only_a_query_names_is_restored():
+@known("no query had read the variable when the checkpoint was taken", raises=dl.ResumeError)
+def test_a_variable_is_restored_for_a_query_that_has_yet_to_run():
     def fit(gang):
-        total, last = 0, pl.select(step=0)
         for epoch in gang.epochs(1):
             for _ in epoch.batches(10):
                 crash_once_saved(gang, "query", 4)
-                total += pl.sql("select step from last", eager=True).item()
-                last = pl.select(step=gang.step)  # noqa: F841
+                if gang.step == 1:
+                    last = pl.select(step=gang.step)  # noqa: F841
+        return pl.sql("select step from last", eager=True).item()
+
+    assert train(fit, "query", 1) == [1]
+
+
+@known("no text spells the name, so the checkpoint has no digest of the value", raises=dl.ResumeError)
+def test_a_restart_allows_a_query_to_put_together_a_name():
+    def fit(gang):
+        total, table_1 = 0, pl.select(x=1)  # noqa: F841
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "built", 4)
+                total += pl.sql(f"select x from table_{epoch.index + 1}", eager=True).item()
         return total
 
-    assert train(fit, "query", 1) == [sum(range(11))]
+    assert train(fit, "built", 1) == [12]
+
+
+class Rule:
+    def __init__(self, weight):
+        self.weight = weight
+
+
+@known("such a member has no place by which to compare it", raises=pytest.fail.Exception)
+def test_an_edit_of_a_sets_member_that_is_hashed_by_address_is_refused():
+    def fit(gang, epochs, weight):
+        total, rules = 0, {Rule(weight)}
+        for _ in gang.epochs(epochs):
+            total += sum(each.weight for each in rules)
+        return total
+
+    train(lambda gang: fit(gang, 1, 1), "rules", 1)
+    with pytest.raises(dl.ResumeError, match="rules"):
+        train(lambda gang: fit(gang, 2, 5), "rules", 1, resume=True)
+
+
+def of_the_caller(name):
+    """As a library may do."""
+    return sys._getframe(1).f_globals[name]
+
+
+@known("only reads of a frame's local variables are seen", raises=pytest.fail.Exception)
+def test_an_edit_of_a_global_that_is_read_from_the_frame_is_refused():
+    def fit(gang, epochs, cut):
+        total, globals()["CUT"] = 0, cut
+        for _ in gang.epochs(epochs):
+            total += of_the_caller("CUT")
+        return total
+
+    train(lambda gang: fit(gang, 1, 1), "global", 1)
+    with pytest.raises(dl.ResumeError, match="CUT"):
+        train(lambda gang: fit(gang, 2, 5), "global", 1, resume=True)

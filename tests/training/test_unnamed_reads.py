@@ -31,6 +31,12 @@ def by_pattern(loss):
             return first
 
 
+def by_deleting(loss):
+    left = {Huber(1): 1, Huber(5): 2}
+    del left[loss]
+    return sum(left.values())
+
+
 WHOLE_READS = {
     "a pattern": by_pattern,
     "a comparison": lambda loss: loss == Huber(1),
@@ -40,6 +46,10 @@ WHOLE_READS = {
     "a key": lambda loss: {Huber(1): 1, Huber(5): 2}[loss],
     "a key with a default": lambda loss: {Huber(1): 1}.get(loss, 2),
     "a set": lambda loss: len({loss, Huber(1)}),
+    "a list's method": lambda loss: [loss].count(Huber(1)),
+    "a special method": lambda loss: zlib.crc32(loss.__repr__().encode()),
+    "a dict of pairs": lambda loss: len(dict(zip([loss, Huber(1)], "ab", strict=True))),
+    "a deleted key": by_deleting,
 }
 
 
@@ -59,6 +69,26 @@ def resume_with(read, name):
 def test_an_edit_is_refused_however_the_loop_reads_its_holder(way):
     with pytest.raises(dl.ResumeError, match="delta was 1"):
         resume_with(WHOLE_READS[way], way)
+
+
+@pytest.mark.parametrize(
+    ("way", "hold", "read"),
+    [
+        ("key", lambda loss: {loss: 1}, lambda held: 1 if held.get(Huber(1)) else 2),
+        ("member", lambda loss: {loss}, lambda held: held.isdisjoint([Huber(1)])),
+        ("item", lambda loss: [loss], lambda held: held.count(Huber(1))),
+    ],
+)
+def test_an_edit_is_refused_if_a_container_of_set_up_compares_it(way, hold, read):
+    def fit(gang, epochs, delta):
+        total, held = 0, hold(Huber(delta))
+        for _ in gang.epochs(epochs):
+            total += read(held)
+        return total
+
+    train(partial(fit, epochs=1, delta=1), way)
+    with pytest.raises(dl.ResumeError, match="held"):
+        train(partial(fit, epochs=2, delta=5), way, resume=True)
 
 
 def test_an_object_that_is_only_passed_on_is_not_read():
@@ -81,6 +111,7 @@ def in_the_batch_loop(gang):
             crash_once_saved(gang, "in_the_batch_loop", 4)
             total += pl.sql("select step from last", eager=True).item()
             last = pl.select(step=gang.step)  # noqa: F841
+    return total
 
 
 def below_the_batch_loop(gang):
@@ -90,6 +121,7 @@ def below_the_batch_loop(gang):
             crash_once_saved(gang, "below_the_batch_loop", 4)
             total += from_frame("last")
         last = gang.step  # noqa: F841
+    return total
 
 
 def in_a_helper(gang):
@@ -99,15 +131,18 @@ def in_a_helper(gang):
             crash_once_saved(gang, "in_a_helper", 4)
             total += from_frame("last")
             last = gang.step  # noqa: F841
+        return total
 
     for epoch in gang.epochs(1):
-        run(epoch.batches(10))
+        total = run(epoch.batches(10))
+    return total
 
 
-@pytest.mark.parametrize("fit", [in_the_batch_loop, below_the_batch_loop, in_a_helper])
-def test_a_variable_that_no_checkpoint_holds_has_no_stale_value(fit):
-    with pytest.raises(dl.TaskError, match=r"no checkpoint holds last|'last' was not found"):
-        train(fit, fit.__name__)
+@pytest.mark.parametrize(
+    ("fit", "total"), [(in_the_batch_loop, 55), (below_the_batch_loop, 9), (in_a_helper, 55)]
+)
+def test_a_variable_that_only_a_library_reads_is_restored(fit, total):
+    assert train(fit, fit.__name__) == total
 
 
 def test_a_query_reads_what_the_restart_has_made_again():

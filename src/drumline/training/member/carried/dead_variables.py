@@ -33,7 +33,8 @@ def withdraw(call: ActiveCall, outer: Site | None, restored: Collection[str]) ->
         return
     bound = frames.read_variables(call.frame)
     live = call.site.live | (outer or call.site).live
-    stale = (assigned_in_loop(call.site, outer) & bound.keys()).difference(live, restored)
-    if new := {name: Unrestored(name, bound[name]) for name in stale if type(bound[name]) is not Unrestored}:
+    stale = assigned_in_loop(call.site, outer).difference(live, restored)
+    old = {name: bound.get(name) for name in stale}  # One that is unbound would let a namesake show.
+    if new := {name: Unrestored(name, each) for name, each in old.items() if type(each) is not Unrestored}:
         frames.write_variables(call.frame, new)
         frames.read_variables(call.frame)  # That drops the frame's copies of its variables.

@@ -16,6 +16,8 @@ WRAPPERS = frozenset(
     {enumerate, filter, map, zip} | {each for each in vars(itertools).values() if isinstance(each, type)}
 )
 _SOUGHT = WRAPPERS | {GeneratorType}
+Variable = tuple[FrameType, str]
+locals_of = vars(FrameType)["f_locals"].__get__  # Python's own, which `FrameReads` replaces.
 
 
 class ActiveCall(NamedTuple):
@@ -40,7 +42,7 @@ def calls_below(top: FrameType | None) -> list[ActiveCall]:
 
 
 def read_variables(frame: FrameType) -> dict[str, Any]:
-    view = frame.f_locals
+    view = locals_of(frame)
     variables = dict(view)
     if sys.version_info < (3, 13) and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
         view.clear()  # It is a copy, which would keep old values alive.
@@ -48,7 +50,7 @@ def read_variables(frame: FrameType) -> dict[str, Any]:
 
 
 def write_variables(frame: FrameType, values: Mapping[str, Any]) -> None:
-    code, view = frame.f_code, frame.f_locals
+    code, view = frame.f_code, locals_of(frame)
     for name in values.keys() & {*code.co_varnames, *code.co_cellvars, *code.co_freevars}:
         view[name] = values[name]
     if sys.version_info < (3, 13):

@@ -16,16 +16,17 @@ class LentArrays:
     def __init__(self, arrays: dict[Path, Any], unpack: Callable[[Any], dict[Path, Any]]) -> None:
         """`unpack` gives those of one tracked name afresh."""
         self._arrays, self._unpack = arrays, unpack
-        self._used: set[Path] = set()
+        self.used: set[Path] = set()
+        self._copies: dict[int, Any] = {}
 
     def __getitem__(self, path: Path) -> Any:
-        self._used.add(path)
+        self.used.add(path)
         return self._arrays[path]
 
     def keeper(self) -> Callable[[Any], Any]:
         """A function that copies each of these once, and returns other arrays as they are."""
         lent = set(map(id, self._arrays.values()))
-        memo: dict[int, Any] = {}
+        memo = self._copies = {}
 
         def keep(array: Any) -> Any:
             if id(array) not in lent:
@@ -37,10 +38,14 @@ class LentArrays:
 
         return keep
 
+    def kept(self, path: Path) -> Any:
+        """The last keeper's copy, or None."""
+        return self._copies.get(id(self._arrays[path]))
+
     @contextlib.contextmanager
     def checked(self) -> Iterator[None]:
         """Around `load_state_dict`, which may change what it is given."""
-        before = {path: digest_of(self._arrays[path]) for path in self._used}
+        before = {path: digest_of(self._arrays[path]) for path in self.used}
         yield
         for name in {path[0] for path, digest in before.items() if digest_of(self._arrays[path]) != digest}:
             self._arrays |= self._unpack(name)

@@ -46,8 +46,7 @@ class Resume:
 
 @dataclass
 class Edits:
-    """A difference that is in none of these keeps its new value, which the loop cannot read."""
-
+    unread: list[Pair] = field(default_factory=list)  # They keep their new values, which no code names.
     back: list[Pair] = field(default_factory=list)  # They get their first values.
     named: list[Pair] = field(default_factory=list)
     unnamed: dict[str, str] = field(default_factory=dict)  # By name: what has changed.
@@ -72,19 +71,20 @@ def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: R
         elif not (is_named or module_in(pair.path[-1])) and resume.is_no_edit(pair):
             edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
         elif not reach.has(pair):
-            continue
+            edits.unread += [] if is_named else [pair]
         elif is_named:
             edits.named.append(pair)
         elif old == str(resume.batch_size) and (is_resized or "batch_size" in resume.changed):
             edits.named.append(pair)
             edits.sizes[name] = new, change
-        elif not _is_a_limit(pair, now, (old, new), reach, resume):
-            if pair.label != pair.name:
-                edits.unnamed[pair.label] = "has other contents"
-            elif _is_a_caller(pair):
-                edits.unnamed[name] = f"{'no longer' if pair.now is None else 'now'} leads to the loop"
-            else:
-                edits.unnamed[name] = "has been edited" if of_code else change
+        elif _is_a_limit(pair, now, (old, new), reach, resume):
+            edits.unread.append(pair)
+        elif pair.label != pair.name:
+            edits.unnamed[pair.label] = "has other contents"
+        elif _is_a_caller(pair):
+            edits.unnamed[name] = f"{'no longer' if pair.now is None else 'now'} leads to the loop"
+        else:
+            edits.unnamed[name] = "has been edited" if of_code else change
     return edits
 
 

@@ -16,7 +16,7 @@ from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried import bytecode
 from drumline.training.member.carried.kinds import Globals
-from drumline.training.member.set_up.record import Record
+from drumline.training.member.set_up.record import KEY, Record
 
 # Where a value may come from: a local as `(code, name)`, a global or cell as `name`, an attribute or entry
 # as `.name`, a function's result as its code, a call's as `(code, offset)`, or a node of the record.
@@ -27,16 +27,18 @@ _ASKING = {"len", "id", "isinstance", "hasattr", "callable"}
 _PASSING = {"enumerate", "zip", "iter", "next", "reversed", "list", "tuple", "dict", "type", "super"}
 _PASSING |= {".values", ".items", ".get", ".pop"}
 _ADDING = (".append", ".extend", ".insert")
+_OWN_CODE = {".__init__", ".__post_init__", ".__call__"}
 _BOUND = ("func", "__func__", "__self__")
 _CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
 _JOINING = ("BUILD_", "LIST_", "SET_", "DICT_", "MAP_", "BINARY_", "CALL_INTRINSIC", "MAKE_FUNCTION")
 # These look into no operand, or only by a method that a class must define itself. Any other may read all of
 # its operands, as `==`, a format, a pattern and a hash do to a dataclass.
-_BLIND: tuple[str, ...] = ("NOP", "NOT_TAKEN", "RESUME", "JUMP", "POP_", "PUSH_", "LOAD_", "DELETE_", "COPY")
+_BLIND: tuple[str, ...] = ("NOP", "NOT_TAKEN", "RESUME", "JUMP", "POP_", "PUSH_", "LOAD_", "COPY")
 _BLIND += ("SWAP", "RETURN_", "YIELD_", "SEND", "END_", "GET_", "FOR_ITER", "UNPACK_", "IMPORT_", "IS_OP")
 _BLIND += ("TO_BOOL", "UNARY_", "BEFORE_", "WITH_", "RERAISE", "CHECK_", "CLEANUP_", "STORE_ATTR", "LIST_")
 _BLIND += ("BUILD_LIST", "BUILD_TUPLE", "BUILD_CONST_KEY_MAP", "BUILD_SLICE", "BUILD_STRING", "KW_NAMES")
 _BLIND += (
+    "DELETE_ATTR",
     "BINARY_SLICE",
     "STORE_SLICE",
     "CALL_INTRINSIC",
@@ -110,7 +112,10 @@ class HandedOver:
             foreign = [call for call in self._calls if not (self._enter(call) or call.callee & harmless)]
         given[True] |= self._operands
         for call in foreign:
-            given[self._is_known(call.callee)].update(call.spread, *call.positional, *call.named.values())
+            handed = given[self._is_known(call.callee)]
+            handed.update(call.spread, *call.positional, *call.named.values())
+            if call.callee.isdisjoint(_ADDING) and not self._nodes(call.callee):  # A method gets its owner.
+                handed |= _owners(call.callee)
         return self._below(given[True], opens_models=False) | self._below(given[False], opens_models=True)
 
     def _is_known(self, callee: Places) -> bool:
@@ -161,6 +166,8 @@ class HandedOver:
         elif cls is FunctionType:
             if not is_users(obj.__globals__.get("__name__")):
                 yield from (at for step, at in node.edges.items() if step in obj.__code__.co_freevars)
+        elif node.kind == "mapping":  # Any look-up may compare its keys.
+            yield from (at for step, at in node.edges.items() if type(step) is tuple and step[0] == KEY)
         elif node.kind == "attributes" and cls is not Globals:
             for base in _library_bases(cls):
                 yield from (at for step, at in node.edges.items() if step in _names_in(base))
@@ -295,8 +302,10 @@ class HandedOver:
             self._calls.append(_Call(callee, [], {}, _NONE.union(*given), result))
             return
         named = {name: given.pop() for name in reversed(names)}
-        if not callee.isdisjoint((".get", ".pop")):  # These hash their key.
+        if not callee.isdisjoint((".get", ".pop", "dict")):  # These hash their keys.
             self._operands.update(*given[:1])
+        if any(type(each) is str and each.startswith(".__") for each in callee - _OWN_CODE):
+            self._operands |= _owners(callee)  # As the operator that would call it.
         self._calls.append(_Call(callee, given, named, _NONE, result))
 
     def _run(self, code: CodeType, each: dis.Instruction, stack: list[Places], constant: Any) -> None:
@@ -344,9 +353,9 @@ def _looked_into(each: dis.Instruction, stack: list[Places], effect: int) -> lis
     """The operands that an instruction may read whole. Of a mapping's entry, that is the key."""
     if each.opname.startswith(_BLIND) or each.opcode in dis.haslocal or each.opcode in dis.hasfree:
         return []
-    if each.opname in ("BINARY_SUBSCR", "STORE_SUBSCR") or each.argrepr == "[]":
+    if each.opname in ("BINARY_SUBSCR", "STORE_SUBSCR", "DELETE_SUBSCR") or each.argrepr == "[]":
         return stack[-1:]
-    leaves_one = not each.opname.startswith(("STORE_", "RAISE_", "MAP_ADD", "SET_"))
+    leaves_one = not each.opname.startswith(("STORE_", "DELETE_", "RAISE_", "MAP_ADD", "SET_"))
     operands = stack[max(len(stack) + effect - leaves_one, 0) :]
     return operands[::2] if each.opname in ("BUILD_MAP", "MAP_ADD") else operands
 

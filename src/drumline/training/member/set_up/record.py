@@ -24,7 +24,7 @@ from drumline.runtime.variables.recording import OwnModule
 from drumline.training.member.carried import arrays, instances, mappings
 from drumline.training.member.carried.code_words import is_a_name
 from drumline.training.member.carried.exempt import is_exempt
-from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, kind_of
+from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, contents, kind_of
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
 from drumline.training.member.set_up import late_imports
@@ -33,7 +33,7 @@ from drumline.training.member.set_up.process import STEADY_CLOCKS
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
 TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
-MOST_SHOWN = 60
+MOST_SHOWN, MOST_DEPTH = 60, 4
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
@@ -51,6 +51,7 @@ class Node(NamedTuple):
     held: int  # How many of the first edges are its contents.
     kept: Any  # A plain value in a list, or a pickle. For a large array, its type and shape.
     values: str = ""  # Of a table, whose summary also depends on how it lies in memory.
+    members: str = ""  # Of a set: the fields of its members, which its summary leaves out.
 
 
 @dataclass
@@ -159,7 +160,8 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
 
 def _are_equal(one: Node, other: Node) -> bool:
     has_same_values = bool(one.values) and one.values == other.values
-    return one.kind == other.kind and (one.summary == other.summary or has_same_values)
+    is_alike = (one.kind, one.members) == (other.kind, other.members)
+    return is_alike and (one.summary == other.summary or has_same_values)
 
 
 def _is_wrapped(*nodes: Node | None) -> bool:
@@ -240,7 +242,10 @@ class _Recorder:
                 edges |= {key: each for key, each in attributes.items() if type(each) in PLAIN}
                 count = len(edges)
                 edges |= rest
-        return Node(name, kind, summary, {}, count, kept, _digest_of_table(obj))
+        is_of_objects = issubclass(cls, set | frozenset) and not are_plain(obj)
+        fields = [_fields_of(one) for one in obj if kind_of(one) == "attributes"] if is_of_objects else []
+        members = _digest(sorted(fields)) if any(fields) else ""
+        return Node(name, kind, summary, {}, count, kept, _digest_of_table(obj), members)
 
     def _value(self, value: Any) -> Node:
         name = class_name(type(value))
@@ -327,6 +332,17 @@ def _digest_of_table(obj: Any) -> str:
         if pl.Object not in rows.dtypes:
             return _digest((form, str(rows.schema), arrays.digest_of(rows.hash_rows().to_numpy())))
     return ""
+
+
+def _fields_of(obj: Any, depth: int = 0) -> str:
+    """What an object that is hashed by its value holds. Any other comes back with a checkpoint."""
+    kind = kind_of(obj)
+    if kind == "value":
+        return str(summary_of(obj))
+    if depth > MOST_DEPTH or type(obj).__hash__ is object.__hash__:
+        return ""
+    parts = [_fields_of(each, depth + 1) for each in contents(obj, kind).values()]
+    return _digest((type(obj).__name__, sorted(parts) if issubclass(type(obj), set | frozenset) else parts))
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:
