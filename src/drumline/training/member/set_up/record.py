@@ -336,13 +336,14 @@ def _digest_of_table(obj: Any) -> str:
 
 def _fields_of(obj: Any, depth: int = 0) -> str:
     """What an object that is hashed by its value holds. Any other comes back with a checkpoint."""
+    cls: Any = type(obj)
     kind = kind_of(obj)
     if kind == "value":
         return str(summary_of(obj))
-    if depth > MOST_DEPTH or type(obj).__hash__ is object.__hash__:
+    if depth > MOST_DEPTH or cls.__hash__ is object.__hash__:
         return ""
     parts = [_fields_of(each, depth + 1) for each in contents(obj, kind).values()]
-    return _digest((type(obj).__name__, sorted(parts) if issubclass(type(obj), set | frozenset) else parts))
+    return _digest((cls.__name__, sorted(parts) if issubclass(cls, set | frozenset) else parts))
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:

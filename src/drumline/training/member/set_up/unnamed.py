@@ -76,13 +76,13 @@ class Unnamed:
                 for name, value in read_variables(frame).items():
                     if name not in site.live:
                         yield frame, f"{label}.{name}", value, name in assigned
-        left: dict[str, dict[str, Any]] = {}
+        left: dict[str, dict[Any, Any]] = {}
         for node, obj in zip(self._now.nodes, self._now.objects, strict=True):
             if type(obj) is Globals and (module := obj.namespace.get("__name__")) and is_users(module):
                 if module not in left:
                     left[module] = dict(obj.namespace)
-                for name in *node.edges, *listed_per_process(obj):
-                    left[module].pop(str(name), None)
+                for step in *node.edges, *listed_per_process(obj):
+                    left[module].pop(step, None)
         for module, values in left.items():
             named = (name for name in values if name.isidentifier() and not name.startswith("__"))
             yield from ((module, f"{module}.{name}", values[name], False) for name in named)
