@@ -75,10 +75,17 @@ class Holders:
     def variables(self) -> list[tuple[FrameType, str]]:
         return [(read.args[0], key) for read, key in self._places if read.func is read_variables]
 
-    def rebound_to(self, obj: object) -> dict[tuple[FrameType, str], Any]:
-        """The variables that hold `obj`, unless that is the first object."""
-        held = {} if obj is self.first else {at: read_variables(at[0]).get(at[1]) for at in self.variables()}
-        return {at: value for at, value in held.items() if value is obj}
+    def rebound_to(self, obj: object, is_late: bool) -> dict[tuple[FrameType, str], Any]:
+        """What its variables need for the name to come back as `obj`, if set-up may give them another."""
+        if obj is self.first and not is_late:
+            return {}
+        held = {at: self._unwrapped(read_variables(at[0]).get(at[1])) for at in self.variables()}
+        return {at: value if value is obj or value is self.first else None for at, value in held.items()}
+
+    def has_let_go(self, obj: object) -> bool:
+        """Whether only the name still holds its new object, as after `del best`."""
+        held = (self._unwrapped(read().get(key)) for read, key in self._places)
+        return obj is not self.first and all(value is not obj for value in held)
 
     @property
     def may_part(self) -> bool:
