@@ -7,7 +7,7 @@ steps, stored runs, changes of shape, Delta writes and kept rows. [Its README](.
 python -m tests.independent local /tmp/writers --writers --seed 8101 --seconds 270
 ```
 
-**It found no loss and no wrong answer.**
+**It found no loss and no wrong answer.** [A second check](#the-second-check-widths-layouts-s3-and-expiry) added what this one did not see.
 
 ## The design
 
@@ -75,3 +75,46 @@ A later check found four more that had been loosened during the work on 0.8.0. O
 - The everyday load expected partition keys inside the files, which no longer hold them. CI's short run never reached that query. It now reads them from the folders' names.
 - The rig stopped at a damaged copy that a node had rightly kept. It now counts that as no copy.
 - With the host's load at 160 on 32 cores, a job of each older load passed its 240 s while still making progress, one of them without any fault. Each step and each stored call costs a new process, of 1 to 2 s here. The limit is unchanged.
+
+## The second check: widths, layouts, S3 and expiry
+
+The runs above had no change of width, no restart into another layout, no table on S3 and no expiry of kept rows. The load now has all four, and the verdict is `INCOMPLETE` for a run that lacks one.
+
+- **Width.** Each member prints its machine and counts its forks every ten steps. The first try counted all children, and so took the member's supervisor for a helper.
+- **Layout.** A gang tries one only if that costs under 2% of the run, and after seconds of calm. Neither holds here, so a further series of runs has its forecast replaced by chance. The check by a replica, the save and the restart are the real ones, and some faults are aimed at them. A restart counts only if the ranks then took steps on other nodes. At first, tries of other widths crowded out every layout.
+- **S3.** Two more registers are in a store in memory, where commits land late, land without an answer, or get status 503. After a lost answer, `deltalake` 1.8.0 repeats the request, gets 412, and recognises its own commit.
+- **Expiry.** A job of five steps keeps rows for 20 s, renews them, waits for the name to go, gives it other rows, and reads all versions.
+
+CI's one night gains two steps, and that job runs beside it. The judge must now reject 35 doctored records. CI makes no restart into a layout here.
+
+### The runs
+
+**They found no loss and no wrong answer, but none of the three passed.** The whole test suite ran on the same 32 cores, and jobs passed their limit of 240 s.
+
+| Seed | Source | Host's load | Faults | Changes of width | Restarts into a layout | Writes on S3 | Expiries | Jobs over 240 s |
+|---|---|---|---|---|---|---|---|---|
+| 8201 | ded6a9fa | 100 to 300 | 14 | 43 | 15 | 5 | 2 | 5 |
+| 8202 | 988e25d2 | 110 to 145 | 15 | 15 | 13 | 6 | 2 | 1 |
+| 8203 | 988e25d2 | 110 to 145 | 14 | 9 | 13 | 6 | 2 | 1 |
+
+Seeds 8202 and 8203 ran side by side, and took 8.5 minutes. Every check held but `only_time_is_lost`. In each, the first run of three epochs took about ten steps a second between faults, and ended with the clean bits after 319 and 263 s.
+The limit is unchanged, and no seed was run again. The new jobs also compete for slots and cores, and these runs cannot tell their share of the delay from the host's. Each seed finished only two nights.
+
+Two things changed after seed 8201, in which the restless runs still had three epochs:
+
+- They have one, with a clean run of their own. One of them had restarted 24 times, and had not ended when the faults did.
+- The judge had called a gang partial that ran all four ranks on three slots, with `min_workers=2`. The manual allows that. Such a gang now counts as whole only while it runs with all its members on at least that many slots, and a doctored record shows that fewer is a breach.
+
+### Planted defects
+
+These were planted in a copy of the source, and run without faults.
+
+| Defect | What the judge said |
+|---|---|
+| After a restart into another layout, one late step's pieces get other seeds | `shapes_change_no_bit` |
+| A member forks one helper too many | `widths_stay_in_range` |
+| A write to S3 takes its own commit for a rival's, and deletes its files | `each_write_once` and `writes_are_whole` |
+| `exists="reuse"` does not renew the name | `names_last_their_days`: it went 22 s early |
+| Expired rows go although a job has opened them | `readers_outlast_a_name` |
+
+A first defect for S3 was to act when the library raised after a lost answer. It never raised, so that showed nothing. A name that never ends was shown only on a doctored record.
