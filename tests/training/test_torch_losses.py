@@ -280,6 +280,47 @@ def test_a_divisor_that_first_shows_late_is_refused(connected, way):
         dl.train(partial(pad_late, way=way), dl.range(120), workers=2)
 
 
+UNSEEN_PROGRAM = """
+import torch, drumline as dl
+
+def fit(gang):
+    model = torch.nn.Embedding(3, 3)
+
+    def loss_of(batch):
+        ids = torch.as_tensor(batch["id"]).long()
+        return torch.nn.functional.cross_entropy(model(ids % 3), (ids % 3).masked_fill(ids == 0, -100))
+
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(2):
+            {step}
+
+dl.train(fit, dl.range({rows}), workers=2, shuffle=False)
+"""
+ADDS_UP = "(loss_of(batch) * gang.batch_weight).backward()"
+AVERAGES = "dl.torch.average_gradients(gang, model, weighted=True)"
+
+
+@pytest.mark.parametrize(
+    ("step", "rows"),
+    [
+        pytest.param(f"dl.torch; {ADDS_UP}; {AVERAGES}", 8, id="read"),
+        pytest.param(f"{ADDS_UP}; {AVERAGES}", 8, id="before the import", marks=UNREAD),
+        pytest.param("dl.torch.shared_backward(gang, model, loss_of, batch)", 8, id="pieces", marks=UNREAD),
+        pytest.param(
+            f"dl.torch; {ADDS_UP}; gang.step == {losses.MOST_BATCHES} and {AVERAGES}",
+            4 * (losses.MOST_BATCHES + 1),
+            id="too long before the averaging",
+            marks=UNREAD,
+        ),
+    ],
+)
+def test_a_divisor_that_only_the_first_batch_shows_is_refused(shared_cluster, step, rows):
+    ended = shared_cluster.run(UNSEEN_PROGRAM.format(step=step, rows=rows), check=False)
+    if not ended.returncode:
+        pytest.fail("it counted by rows")
+    assert "mean_by" in ended.stderr
+
+
 @pytest.mark.parametrize("way", ["plain", "weighted", "ddp", "large", "sparse"])
 def test_equal_divisors_need_no_exchange_of_their_own(connected, way):
     def fit(gang):
@@ -318,11 +359,18 @@ def test_a_repeated_step_has_the_same_sum_though_the_loop_names_the_adapter_afte
     assert "came out differently" not in shared_cluster.run(program).stderr
 
 
-def test_a_sum_of_losses_may_hold_a_batch_of_other_rows(connected):
+ONE_BATCHS = pytest.mark.xfail(strict=True, raises=dl.TaskError, reason="it is taken for one batch's loss")
+
+
+@pytest.mark.parametrize("is_beside_another", [False, pytest.param(True, marks=ONE_BATCHS)])
+def test_a_sum_of_losses_may_hold_a_batch_of_other_rows(connected, is_beside_another):
     def fit(gang):
-        model, total = torch.nn.Linear(1, 1), 0
+        model, other, total = torch.nn.Linear(1, 1), torch.nn.Linear(1, 1), 0
         for epoch in gang.epochs(4):
             for batch in epoch.batches(4):
+                if is_beside_another:
+                    other(torch.ones(len(batch["id"]), 1)).mean().backward()
+                    dl.torch.average_gradients(gang, other)
                 total += model(torch.ones(len(batch["id"]), 1)).mean() * gang.batch_weight
                 if gang.step % 2:
                     total.backward()
