@@ -161,6 +161,36 @@ def test_a_run_does_not_validate_on_another_version_of_the_file_that_it_has_stor
         assert code == 1 and "has changed its rows" in night.output
 
 
+BESIDE_MATERIALIZED = SPLIT.replace("schema=rows.schema)", "schema=rows.schema).materialize()")
+BESIDE_A_RUN = """
+    def once_lost(gang):
+        while not os.path.exists("died"):
+            time.sleep(0.02)
+        return add_up(gang)
+
+    @dl.step
+    def train():
+        die_at_checkpoint(meanwhile=swap)
+        return {fn.__name__: later_run_of(fn, dl.read_csv("in.csv"), fn.__name__, workers=1)
+                for fn in (add_up, once_lost)}
+
+    dl.step(lambda train: tally(text=str(sum(each.values[0] for each in train.values()))), name="tell")
+"""
+MIXES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is taken for a copy")
+
+
+@pytest.mark.parametrize("value", [1, pytest.param(2, marks=MIXES)], ids=["a copy", "a replacement"])
+@pytest.mark.parametrize(
+    ("source", "total"), [(BESIDE_MATERIALIZED, 180), (BESIDE_A_RUN, 400)], ids=["materialized", "a run"]
+)
+def test_a_successor_reads_no_other_version_than_its_step_has_read(night, source, total, value):
+    (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
+    code = night.write(SWAP.partition("    @dl.step")[0].format(value=value) + source).submit()
+    assert night.has_died() and (code == 0 or (value == 2 and "changed" in night.output))
+    if code == 0 and float(night.text()) != total:
+        pytest.fail(f"it has mixed two versions into {night.text()}")
+
+
 def test_blocks_that_a_run_cannot_adopt_are_freed_before_it_ends(night):
     (night.folder / "in.csv").write_text("id\n" + "1\n" * 100)
     night.write(
