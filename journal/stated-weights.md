@@ -62,6 +62,9 @@ Reading the graph takes 16 µs in a loop by itself. The models have the bits tha
 ## What is left
 
 A divisor that is not read counts by rows, with no refusal: one in compiled code, `shared_backward` or `autograd.grad`, or in a factor such as weights that were scaled beforehand. Nor is a mask's compared between ranks with other rows, or anything under DDP without the hook, whose sum has no room for the bits.
+Nor is one that shows only before `drumline.torch` is imported, or over 1,024 batches before the averaging.
+
+A sum of several batches' losses is taken for one batch's if another loss had a backward pass in the step before, so an uneven batch in it is refused. A loss divided by a rank's own running count of rows is refused after the first uneven batch, and does depend on `workers`.
 
 Only a statement for every loss would close those. It would refuse every PyTorch program that 0.7.0's manual shows, though nearly all are means by rows. A default of rows is no statement, and is what we have.
 

@@ -21,3 +21,11 @@ A run that streams its input with no shuffle, or that loses its program before i
 
 **What the first fix broke.** An independent check (a model) replaced a file that both training and validation read. The run kept its old rows, validated on the new ones, and exited with 0.
 A run whose validation shares a file with it now makes its scans again, 256 at a time, and compares their digests. That costs one read of the input and little room, and the old blocks stay.
+
+**Open.** The check covers only what the run's own checkpoint has read. With a file of ones replaced by twos, both of these exited with 0:
+
+- Training on materialized rows kept its total of 160, while validation read the file itself and gave 40 for 20.
+- Of two runs side by side, the one with a checkpoint gave 200 and the other 400. Runs that share one dataset agreed, since it is materialized once.
+
+Making the materialized rows' scans again would close only the first, and would refuse a sound copy if their function does not repeat. A finished call, or a value that the step has collected, leaves no digest at all.
+The whole kind needs the ledger's digests in the job's log. Both cases are expected failures.
