@@ -3,6 +3,7 @@
 import sys
 import weakref
 import zlib
+from argparse import Namespace
 from dataclasses import dataclass
 from functools import partial
 
@@ -89,6 +90,19 @@ def test_an_edit_is_refused_if_a_container_of_set_up_compares_it(way, hold, read
     train(partial(fit, epochs=1, delta=1), way)
     with pytest.raises(dl.ResumeError, match="held"):
         train(partial(fit, epochs=2, delta=5), way, resume=True)
+
+
+def test_an_edit_is_refused_if_a_loop_hands_on_its_holder():
+    def fit(gang, epochs, delta):
+        total, args = 0, Namespace(delta=delta)
+        for _ in gang.epochs(epochs):
+            for each in [args]:
+                total += zlib.crc32(f"{each}".encode())
+        return total
+
+    train(partial(fit, epochs=1, delta=1), "handed on")
+    with pytest.raises(dl.ResumeError, match="delta was 1"):
+        train(partial(fit, epochs=2, delta=5), "handed on", resume=True)
 
 
 def test_an_object_that_is_only_passed_on_is_not_read():

@@ -340,7 +340,7 @@ class HandedOver:
             stack.append(stack[-each.argval])
         elif name == "SWAP":
             stack[-1], stack[-each.argval] = stack[-each.argval], top
-        elif name.startswith(("FOR_ITER", "UNPACK_")):
+        elif name.startswith(("GET_ITER", "FOR_ITER", "UNPACK_")):  # From 3.15 on, an iterator is two.
             stack += [top] * effect
         elif name in ("LIST_APPEND", "SET_ADD", "MAP_ADD"):
             stack[effect - each.argval] |= top
