@@ -7,7 +7,7 @@ restore cannot vouch for. See journal/bugs/bytecode-decides-what-the-loop-reads.
 import ctypes
 import gc
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, MutableMapping
 from functools import partial
 from inspect import CO_OPTIMIZED
 from types import FrameType
@@ -17,11 +17,12 @@ from drumline.errors import ResumeError
 from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.api import Unsent
 from drumline.training.member.carried.dead_variables import Unrestored
-from drumline.training.member.carried.frames import Variable, locals_of, read_variables
-from drumline.training.member.carried.kinds import kind_of
+from drumline.training.member.carried.frames import Variable, locals_of
+from drumline.training.member.carried.kinds import PLAIN, kind_of
 from drumline.training.member.carried.walk import walk
 
 Scope = FrameType | str  # A frame, or a module's name.
+Refusal = Callable[[], NoReturn]
 
 
 class Doubt(NamedTuple):
@@ -51,15 +52,20 @@ class FrameReads:
         if not (is_users(module) and frame.f_code.co_flags & CO_OPTIMIZED):
             return locals_of(frame)
         around, hidden = self._waiting(), dict[str, Any]()
+        if not (frame in around or self.doubted or self.shown.get(module)):
+            return locals_of(frame)
         # A library that passes over a stand-in must not find a caller's variable of that name.
         for inner in around[around.index(frame) + 1 :] if frame in around else ():
-            below = self._vouched(inner, read_variables(inner)).items()
+            below = self._vouched(inner, locals_of(inner)).items()
             hidden |= {name: each for name, each in below if type(each) is Doubt}
         variables = self._vouched(frame, real := locals_of(frame))
         variables |= {name: hidden[name] for name in hidden.keys() & variables.keys()}
         view = _View(real)
         for name, value in (self.shown.get(module, {}) | variables).items():  # A local hides a global.
-            key = _Name(name)
+            if frame not in around and type(value) in PLAIN:  # Its look-up tells nothing.
+                dict.__setitem__(view, name, value)
+                continue
+            key = view.names[name] = _Name(name)
             key.on_asked = partial(self._on_asked, frame if frame in around else None, name, value)
             refuse = partial(self._refuse, name, value)
             dict.__setitem__(view, key, _Withheld(key, refuse) if type(value) is Doubt else value)
@@ -74,13 +80,14 @@ class FrameReads:
             for name, value in variables.items()
         }
 
-    def _on_asked(self, frame: FrameType | None, name: str, value: Any) -> None:
+    def _on_asked(self, frame: FrameType | None, name: str, value: Any) -> Refusal | None:
         if frame:
             self.asked.add((frame, name))
         if self.doubted and type(value) is not Doubt:  # The loop may have put one in another holder.
             for found in walk({name: value}, lambda _, obj: "value" if callable(obj) else kind_of(obj)):
                 if doubt := self.doubted.get(id(found.obj)):
-                    self._refuse(name, doubt)
+                    return partial(self._refuse, name, doubt)
+        return None
 
     def _refuse(self, name: str, doubt: Doubt) -> NoReturn:
         """It ends the run, since an exception might be caught."""
@@ -88,13 +95,24 @@ class FrameReads:
 
 
 class _View(dict[str, Any]):
-    """A debugger's assignments go on to the frame."""
+    """A look-up here refuses nothing, since a traceback makes some too. Assignments go on to the frame."""
+
+    update, setdefault, get = MutableMapping.update, MutableMapping.setdefault, Mapping.get  # type: ignore[assignment]
 
     def __init__(self, real: Any) -> None:
-        self._real = real
+        self._real, self.names = real, dict[str, _Name]()
+
+    def __contains__(self, name: Any) -> bool:
+        return super().__contains__(self.names.get(str(name), name))
+
+    def __getitem__(self, name: str) -> Any:
+        key = self.names.get(name) if type(name) is str else None  # A walk over all names asks for none.
+        if key and (refuse := key.ask()):
+            return _Withheld(key, refuse)
+        return super().__getitem__(key or name)
 
     def __setitem__(self, name: str, value: Any) -> None:
-        super().__setitem__(name, value)
+        super().__setitem__(self.names.get(str(name), name), value)
         self._real[name] = value
 
     def __reduce__(self) -> tuple[type, tuple[dict[str, Any]]]:
@@ -105,13 +123,18 @@ class _Name(str):
     """A look-up compares it with the name that is sought, in whatever copy of the variables."""
 
     is_asked = False
-    on_asked: Callable[[], None]
+    on_asked: Callable[[], Refusal | None]
+
+    def ask(self) -> Refusal | None:
+        """Gives a refusal if the value holds one that is in doubt."""
+        if not self.is_asked:
+            self.is_asked, self._refusal = True, self.on_asked()
+        return self._refusal
 
     def __eq__(self, other: object) -> bool:
         is_equal = str.__eq__(self, other)
-        if is_equal is True and not (self.is_asked or type(other) is _Name):
-            self.is_asked = True
-            self.on_asked()
+        if is_equal is True and type(other) is not _Name and (refuse := self.ask()):
+            refuse()
         return is_equal
 
     __hash__ = str.__hash__
@@ -123,7 +146,7 @@ class _Name(str):
 class _Withheld(Unsent):
     """Any use is refused. So is a probe, such as for a table's methods, once its name has been looked up."""
 
-    def __init__(self, name: _Name, refuse: Callable[[], NoReturn]) -> None:
+    def __init__(self, name: _Name, refuse: Refusal) -> None:
         super().__init__(f"{name} may not be as it was when the run began")
         self._name, self._end = name, refuse
 
