@@ -314,8 +314,9 @@ AVERAGES = "dl.torch.average_gradients(gang, model, weighted=True)"
         ),
     ],
 )
-def test_a_divisor_that_only_the_first_batch_shows_is_refused(shared_cluster, step, rows):
-    ended = shared_cluster.run(UNSEEN_PROGRAM.format(step=step, rows=rows), check=False)
+def test_a_divisor_that_only_the_first_batch_shows_is_refused(cluster, step, rows):
+    """Its cluster is new, since members start with the modules that earlier gangs have imported."""
+    ended = cluster.run(UNSEEN_PROGRAM.format(step=step, rows=rows), check=False)
     if not ended.returncode:
         pytest.fail("it counted by rows")
     assert "mean_by" in ended.stderr
