@@ -92,3 +92,16 @@ def test_an_edit_of_a_global_that_is_read_from_the_frame_is_refused():
     train(lambda gang: fit(gang, 1, 1), "global", 1)
     with pytest.raises(dl.ResumeError, match="CUT"):
         train(lambda gang: fit(gang, 2, 5), "global", 1, resume=True)
+
+
+@known("no stand-in can notice a test of identity", raises=pytest.fail.Exception)
+def test_an_edit_of_a_value_that_is_only_tested_through_the_frame_is_refused():
+    def fit(gang, epochs, cut):
+        total = 0
+        for _ in gang.epochs(epochs):
+            total += sys._getframe().f_locals["cut"] is None
+        return total
+
+    train(lambda gang: fit(gang, 1, None), "identity", 1)
+    with pytest.raises(dl.ResumeError, match="cut"):
+        train(lambda gang: fit(gang, 2, 5), "identity", 1, resume=True)

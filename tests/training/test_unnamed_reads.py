@@ -12,6 +12,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.training.member.set_up.record import Node, Record, compare, record_of
 from tests.training.programs import crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -105,6 +106,13 @@ def test_an_edit_is_refused_if_a_loop_hands_on_its_holder():
         train(partial(fit, epochs=2, delta=5), "handed on", resume=True)
 
 
+def test_a_record_of_0_7_0_has_no_other_members_for_lacking_their_digest():
+    now = record_of({"held": {Huber(1)}}, (), 0)
+    assert any(node.members for node in now.nodes)
+    assert not compare(Record([Node(*node[:6]) for node in now.nodes]), now)[0]
+
+
+@pytest.mark.xfail(sys.version_info >= (3, 14), reason="a dataclass counts as read whole", strict=True)
 def test_an_object_that_is_only_passed_on_is_not_read():
     def passes_on(loss):
         held = {"loss": loss, str(1): [loss]}
@@ -175,6 +183,7 @@ def test_a_query_reads_what_the_restart_has_made_again():
     assert train(fit, "again") == (636, 1)
 
 
+@pytest.mark.xfail(sys.version_info >= (3, 14), reason="Python keeps what a restore overwrites", strict=True)
 def test_such_a_variables_old_value_lives_until_it_is_assigned():
     def fit(gang):
         held, seen = np.zeros(1), []

@@ -160,7 +160,7 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
 
 def _are_equal(one: Node, other: Node) -> bool:
     has_same_values = bool(one.values) and one.values == other.values
-    is_alike = (one.kind, one.members) == (other.kind, other.members)
+    is_alike = one.kind == other.kind and one.members in ("", other.members)  # 0.7.0 recorded none.
     return is_alike and (one.summary == other.summary or has_same_values)
 
 
