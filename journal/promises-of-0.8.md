@@ -65,9 +65,9 @@ A later check found four more that had been loosened during the work on 0.8.0. O
 
 | Test | It had | It has |
 |---|---|---|
-| `test_week` | Three waits of 60 s for a night to train | One. The week is two tests, with the same faults, since it took 565 s of its 600 under load. The second begins with a clean night |
+| `test_week` | Three waits of 60 s for a night to train | One. The week is two tests, with the same faults, since it took 565 s of its 600 under load. The second begins with a night that is drained, ousted and stopped, so that it still restores the backup of a troubled run |
 | `check.lost_tops` | Exit code 75 excused by any death, any fault or load, up to 20 s before the job | Only by a fault other than load, on its machine, while the program's process lived. 0.7.0 excused nothing, but it started a lost program again, which is now forbidden |
-| `test_stashes` | Any reserve might outlast its query | Without reserves no stash does. A reserve lasts only beside its output, and the stores are empty once that has gone |
+| `test_stashes` | Any reserve might outlast its query | Without reserves no stash does. A reserve lasts only beside its output, and the stores are empty once that has gone. Its limit is 300 s again, and not 600 |
 | A move in halves | 4,010 steps | All 40,000, as the case with a restart has |
 
 ## What else it found

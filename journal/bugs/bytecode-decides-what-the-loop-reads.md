@@ -62,8 +62,21 @@ Only a variable that some text spells gets a digest, so a large unused table cos
 
 The tests found one more form: a data frame that the loop changes in place comes back as a new object, which a dead second name for it did not follow. Such a variable is now saved.
 
-**Cost.** A step that reads no frame runs no new code. With 15 variables, on a loaded machine, three alternate rounds of 1,000 `pl.sql` calls took 1,331, 1,128 and 1,196 µs of CPU each before, and 1,409, 1,247 and 1,303 after. For pandas' `query` that was 601, 680 and 542, and then 588, 687 and 634. It has run only on Python 3.11.
+**Cost.** A step that reads no frame runs no new code. With 15 variables, on a loaded machine, three alternate rounds of 1,000 `pl.sql` calls took 1,331, 1,128 and 1,196 µs of CPU each before, and 1,409, 1,247 and 1,303 after. For pandas' `query` that was 601, 680 and 542, and then 588, 687 and 634.
 
-**Still open.** Silent: a library that reads only `f_globals`, which every log line and warning reads too, and an edit of a set's member that is hashed by address. Refused: a variable that no query had read by the checkpoint, and a name that no text spells.
+**What an independent check (a model) then found,** on Python 3.11 to 3.15. Nothing crashed.
 
-**Tests.** `tests/training/test_unnamed_reads.py`, `test_queried_variables.py`, and four expected failures in `test_open_bugs.py`.
+| Find | Mend |
+|---|---|
+| After a resume with more epochs, loguru, pytest or a newer Python's `traceback` ended the run, by looking up a new holder of `args` | A look-up in the frame's own view gives a stand-in. Only one in a copy refuses at once |
+| A look at a caller's frame emptied the loop's `locals()`, and `update` did not reach the frame | The view clears nothing, and passes each assignment on |
+| pandas looked up a column's name, and that variable, a tensor with a hook, spoilt every checkpoint | A capture that fails is made again without such variables |
+| With other workers, a query read rank 0's variable in silence | It gets a stand-in, unless `changed` names it |
+| On 3.15 a `for` loop's item had no source, so an edit passed | The iterator takes two places on the stack there |
+| A record of 0.7.0 has no digest of a set's members, which counted as an edit | A missing digest is no difference |
+
+A digest of members that are hashed by address was tried too. It refuses the edit, but also a resume whose member differs at each start, and naming the edit cannot apply it.
+
+**Still open.** Silent: a library that reads only `f_globals`, which every log line and warning reads too, an edit of a set's member that is hashed by address, and a test such as `is None` of a stand-in. Refused: a variable that no query had read by the checkpoint, and a name that no text spells.
+
+**Tests.** `tests/training/test_unnamed_reads.py`, `test_queried_variables.py`, `test_frame_readers.py`, and five expected failures in `test_open_bugs.py`.

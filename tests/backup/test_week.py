@@ -58,6 +58,10 @@ class Week:
         self.cluster.kill(node)
         self.cluster.up()
 
+    def take_every_slot(self):
+        urgent = self.cluster.cli("submit", "--priority=9", self.cluster.write(URGENT))
+        assert "[0, 1, 2, 3, 4, 5]" in urgent.stdout
+
     def finish(self, day, night=None):
         self.slow.unlink(missing_ok=True)
         night = (night or self.submit(day)).wait(check=False)
@@ -122,15 +126,19 @@ def move_and_stop(week):
 
     # An urgent job takes every slot.
     night = week.begin(DAYS[2])
-    assert (
-        "[0, 1, 2, 3, 4, 5]" in week.cluster.cli("submit", "--priority=9", week.cluster.write(URGENT)).stdout
-    )
+    week.take_every_slot()
     week.finish(DAYS[2], night)
     assert week.wait_for_run(DAYS[2], lambda run: run["state"] == "finished")["generation"] > 0
 
 
 def lose_machines(week):
-    week.finish(DAYS[2])  # The next night starts from its model.
+    # The next night starts from this one's model, in the backup of a run that was moved, ousted and stopped.
+    night = week.begin(DAYS[2])
+    week.drain(week.wait_for_run(DAYS[2], lambda run: run["members"])["members"][0]["node"])
+    week.take_every_slot()
+    os.kill(night.pid, signal.SIGTERM)
+    assert night.wait(check=False).returncode == 143
+    assert "resumes from step" in week.finish(DAYS[2])
 
     # Every machine is lost with its disk.
     week.lose_every_machine(DAYS[3])

@@ -134,7 +134,7 @@ def test_a_night_ends_though_machines_go_faster_than_their_maps_are_made(shape, 
     for seed in range(3):
         with contextlib.nullcontext() if has_reserves else without_reserves():
             night = Night(shape, seed, every_s=3)
-            assert night.run(600)
+            assert night.run(300)
             (scheduler := night.scheduler).withdraw("query")
             night.decide()
         if has_reserves:  # One outlasts the query only beside its output, and goes with that.
