@@ -281,6 +281,7 @@ def test_a_column_may_have_the_name_of_a_variable_in_doubt():
 def test_a_frames_variables_are_still_an_ordinary_dict():
     def fit(gang):
         for _ in gang.epochs(1):
-            return (lambda a: pickle.loads(pickle.dumps(sys._getframe().f_locals)))(1)
+            gang, _ = 1, 2
+            return pickle.loads(pickle.dumps(sys._getframe().f_locals))
 
-    assert train(fit, "dict") == {"a": 1}
+    assert train(fit, "dict") == {"gang": 1, "_": 2}
