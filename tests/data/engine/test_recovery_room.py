@@ -1,7 +1,12 @@
 """A machine is lost under a gang that reads materialized rows once, while the disks are nearly full."""
 
+import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
+import pytest
+
+from drumline.data.scheduler import full_nodes
 from drumline.data.scheduler.spent import SpentInputs
 from drumline.data.scheduler.stage import Needs, Site, Span
 from tests.data.engine.test_scheduler import World
@@ -85,3 +90,48 @@ def test_a_recovery_ends_though_all_nodes_are_nearly_full():
     night = Night()
     night.scheduler.cramped = {f"n{at}" for at in range(NODES)}
     night.read()
+
+
+class RoomyStores:
+    """Every node but n0 has room for all that it is sent."""
+
+    def __init__(self, scheduler):
+        self.scheduler = scheduler
+
+    def drop_spares(self, node):
+        self.scheduler.drop_spares(node, ())
+
+    def takers(self):
+        return ["n1", "n2"]
+
+    async def move(self, stage, task, holder, node):
+        self.scheduler.copied(node, stage, task, stage.outputs[task])
+        self.scheduler.hand_over(holder, stage, task)
+        await asyncio.sleep(0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full node drops all its spares first")
+@pytest.mark.parametrize("has_second_copies", [False, True])
+def test_a_full_node_keeps_the_scan_while_others_have_room_for_its_rows(has_second_copies, monkeypatch):
+    monkeypatch.setattr(full_nodes, "STILL_WAITING_S", 0.01)
+    world = World(nodes=3, slots=1, width=12)
+    scheduler, scan, rows = world.scheduler, world.scan, world.pairs
+    scheduler.demand("gang", rows, range(12))
+    world.settle()
+    scan.is_spare = True
+    for task in range(12) if has_second_copies else ():
+        scheduler.copied("n0", rows, task, rows.outputs[task])
+
+    def stored():
+        return len(scheduler.held_by("n0")) + len(rows.seconds)
+
+    async def ask_for_room_for_one_more(disk):
+        session = SimpleNamespace(spawn=asyncio.create_task)
+        nodes = full_nodes.FullNodes(session, scheduler, RoomyStores(scheduler))
+        async with asyncio.timeout(10):
+            while stored() >= disk:
+                nodes.on_full("n0")
+                await asyncio.sleep(0)
+
+    asyncio.run(ask_for_room_for_one_more(disk=stored()))
+    assert not scan.missing
