@@ -134,3 +134,29 @@ def test_it_keeps_its_last_object(loop, way):
 @pytest.mark.parametrize("way", ["restart", "resume"])
 def test_so_does_one_that_was_tracked_in_the_loop_and_had_no_holder_at_the_checkpoint(way):
     test_it_keeps_its_last_object(tracked_in_the_loop_and_let_go, way)
+
+
+def tracked_by_the_helper_that_made_it(gang, epochs, fault):
+    def set_up():
+        best = np.zeros(1)
+        gang.track(best=best)
+        return best
+
+    best = set_up()
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(20):
+            best = best + (gang.step == 1)
+
+
+def in_a_dict_that_is_replaced(gang, epochs, fault):
+    params = {"best": np.zeros(1)}
+    gang.track(best=params["best"])
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(20):
+            params = {"best": params["best"] + (gang.step == 1)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `track` looks for a name's holders")
+@pytest.mark.parametrize("loop", [tracked_by_the_helper_that_made_it, in_a_dict_that_is_replaced])
+def test_it_follows_a_holder_that_came_after_it_was_tracked(loop):
+    test_it_keeps_its_last_object(loop, "plain")
