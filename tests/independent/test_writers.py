@@ -94,19 +94,23 @@ def begin_a_run_twice(record):
     gangs.append(gangs[0] | {"run": "r99"})
 
 
-def share_too_few_slots(record):
-    status, record["model"][0]["shape"] = record["status"][-1], "shared"
-    gang = status["gangs"][0] | {"name": "record-clean", "state": "running", "members": [{}] * 4}
+def hold_part(shape="shared", **changes):
+    """Four ranks on two slots are whole with `min_workers=2`. Any one change makes them a part."""
 
-    def hold(slots):
-        record["status"] = [
-            status | {"asked": at, "time": at, "gangs": [gang | {"slots_held": slots, "slots_needed": 4}]}
-            for at in (0, 11)
-        ]
+    def doctor(record):
+        status = record["status"][-1]
+        whole = {"name": "record-clean", "state": "running", "members": [{}] * 4, "slots_held": 2}
 
-    hold(2)
-    assert not list(check_writers.all_slots_or_none(record))
-    hold(1)
+        def hold(shape, changes):
+            gang = status["gangs"][0] | whole | {"slots_needed": 4} | changes
+            record["model"][0] |= {"key": "record-clean", "shape": shape}
+            record["status"] = [status | {"asked": at, "time": at, "gangs": [gang]} for at in (0, 11)]
+
+        hold("shared", {})
+        assert not list(check_writers.all_slots_or_none(record))
+        hold(shape, changes)
+
+    return doctor
 
 
 def model(record, **changes):
@@ -141,7 +145,10 @@ DOCTORED = {
     "living rows made again": ("names_last_their_days", make_again),
     "new rows for an old reader": ("readers_outlast_a_name", lambda r: r["outlasted"][0].update(old=["new"])),
     "a member that is too wide": ("widths_stay_in_range", lambda r: shift(r["seat"][0], "width")),
-    "fewer slots than the minimum": ("all_slots_or_none", share_too_few_slots),
+    "fewer slots than the minimum": ("all_slots_or_none", hold_part(slots_held=1)),
+    "shared slots without a rank": ("all_slots_or_none", hold_part(members=[{}] * 3)),
+    "half of the slots reserved": ("all_slots_or_none", hold_part(state="reserving")),
+    "shared slots without a minimum": ("all_slots_or_none", hold_part("plain")),
     "a second result": ("finished_steps_are_final", lambda r: step(r, "keep").update(token="")),
     "a skipped step": ("finished_steps_are_final", lambda r: step(r, "keep")["done"].pop()),
     "a finished step run again": ("finished_steps_are_final", lambda r: run_again(r, "token", 2)),
