@@ -126,3 +126,5 @@ After the machine's destruction the gang stepped again in about 14 s, at its old
 
 **Question.** Is an epoch of 40 TB exact when a machine with members and rows is destroyed in it, and then the program's? No epoch of that size has been checked, and a stored call has never gone on beside 300 nodes' rows.
 A rehearsal on a thirtieth of the machines, with the same logs for each core and from a cold disk, first asks whether the disks hold a whole epoch and whether both losses are cheap.
+
+**A last question, for the rehearsal's machines.** Does a clean run have the bits of the one that lost both machines? Only hosts with their own copies of the input take that path.
