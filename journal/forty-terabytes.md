@@ -57,7 +57,7 @@ After 150 s, 6,544 of the 8,144 scans had been made again, for 18 tasks of rows.
 The simulator says that a fifth of `fleet`'s bytes still cross the network twice, but it cannot say what that costs.
 
 Both ran once, side by side, on 0c268f73, which has [the shuffle by bucket](shuffle-by-bucket.md), [the freeing](room.md) and [the larger tasks after it](after-the-shuffle.md). It lacks zones and the default second copies.
-**Both ended with a saved checkpoint and an exact epoch.** [Real machines](../docs/machines.md#forty-terabytes-on-300-machines) has the figures. Neither had a clean run to compare its bits with.
+**Both ended with a saved checkpoint and an exact epoch.** [The table below](#those-runs-figures) has the figures. Neither had a clean run to compare its bits with.
 
 | `fleet`'s stage | Before, s | Now, s | What is left |
 |---|---|---|---|
@@ -97,7 +97,7 @@ We destroyed the machine that had all of them. The longest 32 steps took 6.3 s, 
 Only 300 machines can say whether 40 TB reach their first step in 5 minutes, fit in their stores and disks, and give an exact epoch when a machine with members and rows is destroyed.
 `fleet` was not run again first, though it had missed two targets: both runs could not be had, and the rehearsal had halved the cost of a GB.
 
-It ran once, on 58b0f29f, with `map_reduce` and 65,536 rows for each worker. [Real machines](../docs/machines.md#forty-terabytes-on-300-machines) has the figures.
+It ran once, on 58b0f29f, with `map_reduce` and 65,536 rows for each worker. [The table below](#those-runs-figures) has the figures.
 **It made all rows, trained, saved checkpoints and came back from a destroyed machine. We stopped it at 6% of the epoch, so the epoch was never checked.**
 A step took 230 ms where the rehearsal had promised about 120. The epoch needed 17 more minutes, and the machines could be had for 10.
 
@@ -122,9 +122,36 @@ What only this size showed:
 
 After the machine's destruction the gang stepped again in about 14 s, at its old pace. But it had 125 steps to repeat, because of the second point.
 
+## Those runs' figures
+
+Each size ran once, as a submitted job. **`full` was stopped at 6% of its first epoch, so its rows were not checked.** The other two had each row once in their epoch.
+
+| | `full --pieces --batch 65536` | `fleet` | `share --materialize` |
+|---|---|---|---|
+| Commit | 58b0f29f | 0c268f73 | 0c268f73 |
+| Logs | 40 TB | 11.45 TB | 1.07 TB |
+| Machines, and their stores | 3 controllers, 32 of 8 cores (16 GB), 265 of 4 (8 GB) | 32 of 8 cores (12 GB), 267 of 2 (3 GB) | 8 of 4 cores (4 GB) |
+| Workers | 256 | 256 | 16 |
+| **First step** | **316 s** | 161 s | 277 s |
+| Peak of stores and disks, over the uncompressed rows | 1.06 | 1.28 | 1.03 |
+| Live nodes declared dead | None | None | None |
+| Input read again before any fault | 96 GB | None | None |
+| Machines destroyed in the epoch | One | Two | One |
+| What a loss cost | About 14 s, and 125 repeated steps | 32 steps took 27 s | 32 steps took 36 s |
+| Input read again, over the lost share | About 0.9 | 0.8 | 0.9 |
+
+After its epoch, `fleet` took 5,000 steps of 524,288 rows, at 21.4 ms each.
+
 ## `full`, whole
 
 **Question.** Is an epoch of 40 TB exact when a machine with members and rows is destroyed in it, and then the program's? No epoch of that size has been checked, and a stored call has never gone on beside 300 nodes' rows.
 A rehearsal on a thirtieth of the machines, with the same logs for each core and from a cold disk, first asks whether the disks hold a whole epoch and whether both losses are cheap.
+
+The first rehearsal never ended: [a successor on another host kept no rows](bugs/a-successor-on-another-host-kept-no-rows.md). The second, with that mended, was exact after both losses.
+Pieces of 2,048 rows took 80 ms a step there, and pieces of 1,024 had taken 125.
+
+`full` then ran once, on ded6a9fa, for 889 core-hours with the machines' start. **Its epoch was exact: 80,865,430,944 rows with the reference's fingerprint, and both sums within 2e-8.** A machine with four members and rows was destroyed at step 1,131.
+We summed the ranks' audits from the first checkpoint after the epoch, since the run had to stop at 900 core-hours. So **the program's machine was not destroyed, only 184 of the 5,000 small steps ran,** and the ranks' weights and the loss's limit were not checked by the script. The loss stood at 0.014.
+We had kept the program's loss for the end of the epoch, and the stall below took its time. [The table of phases](where-the-time-goes.md#the-whole-epoch) says where the time went.
 
 **A last question, for the rehearsal's machines.** Does a clean run have the bits of the one that lost both machines? Only hosts with their own copies of the input take that path.

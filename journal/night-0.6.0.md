@@ -65,3 +65,32 @@ read 2 to 8 GB twice with no fault, probably in second tries of slow tasks. That
 - Rows now cost nothing that this noise lets one see: the jobs were no slower than the turns without rows.
 - `map_reduce` again gained nothing on 256 workers of one slot. It earns its place by making 64 workers as fast as 256, where they took twice as long.
 - `eta` and the 4 MB gradient take about equally long. Neither was profiled here. Our guess is the tunnels' cost for each byte, which the members' own cores pay.
+
+## The figures
+
+The size `night` has 1 TB of logs on 47 machines with 8 cores and 6 GB stores, and one more for the controller and the program.
+Each step takes 524,288 rows and sums a gradient of 42 KB. A step's time is the training time over the steps, pauses included.
+Only a fifth of the rows stayed on the members' machines, as at 40 TB. The commit is b1cb70e5.
+
+```sh
+python -m benchmarks.machines.fifth DATA --copies 951 --epochs 2 --workers 256 --batch 2048 [--pieces]
+```
+
+| Form | Runs | First step, s | Step, ms | Median, ms | p99, ms |
+|---|---|---|---|---|---|
+| 256 workers, `all_reduce` | 3 | 33 to 36 | 14.5 to 16.0 | 12.8 to 14.1 | 38 to 42 |
+| 256 workers, `map_reduce` | 3 | 35 to 37 | 15.1 to 16.0 | 13.3 to 14.2 | 41 to 42 |
+| 64 workers of 4 slots, `map_reduce` | 1 | 32 | 15.8 | 14.2 | 39 |
+| The same, with a machine destroyed halfway | 1 | 32 | 18.9 | 14.7 | 55 |
+
+Every run had each row once in each epoch, and all runs of one form ended with the same bits. The loss stopped training for 7 s, and about 140 steps were repeated.
+
+These shorter runs took turns with those of the table, each on 256 cores:
+
+| Step | Command | Mean, ms |
+|---|---|---|
+| With no rows to load | `benchmarks.training.turns workers=256` | 13.2, 20.4, 15.3 |
+| The same on MPICH 5.0, over TCP | `benchmarks/peers/mpi_step.py` | 45 to 60 in three turns |
+| The same over bare sockets, with no runtime or encryption | | 10.5 to 20.4 in eleven turns, with a median of 13.1 |
+| With no rows, and a gradient of 4 MB | `benchmarks.training.turns workers=256,floats=1000000` | 53, 59, 65 |
+| [`examples/eta`](../examples/eta) in NumPy, with 128 million embedding parameters | | 72, 53, 63 |

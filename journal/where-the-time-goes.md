@@ -50,3 +50,42 @@ The step's row is over 6,022 steps of all 256 ranks. Its shares are of the whole
 5. **Preprocessing waits for 45% of its core time.** The program alone has about 40 s of it. Tails have about 50 s, and they are not slow workers, so running their tasks again elsewhere cannot help. They are readers of one robbed machine, which took as many bytes to hold as any other.
 
 The earlier guess that a rank's own work doubles on so many machines was wrong at this batch: the mean rank's arithmetic took 2.25 ms.
+
+## The whole epoch
+
+Commit ded6a9fa, once, [to the end of a checked epoch](forty-terabytes.md#full-whole). The machines were as above, but with two for the program, and far more robbed. The page cache was emptied first, so the listing was cold.
+The gang had 256 workers of 2 slots, with 65,536 rows each in a step.
+
+| | Took | The limit | Ratio | How the limit was counted |
+|---|---|---|---|---|
+| To the first step | 483 s | 137 s | 3.5 | As above |
+| The epoch's 4,820 steps | 1,553 s | 174 s | 8.9 | 1.1 µs of arithmetic a row on 512 cores |
+| A step of 524,288 rows, over 160 of them | 60 ms | 4.2 ms | 14 | As above. The gang kept its 512 slots on over 110 machines, which suits only large batches |
+| A lost machine | 39 s, and 166 s later on | About 6 s | 34 | As above |
+
+Times are seconds from the job's submission. The disks' share was under 0.5% in each phase.
+
+| Phase | Start | Half | 90% | Last | Tail | A task: median, p99 | Computing | Sending and storing | Stolen | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start, list and plan | 0 | | | 42 | | | 0% | 1% | 1% | 98% | One process. The step lists 152,192 files, and its stored call lists them again |
+| Scan | 42 | 137 | 137 | 138 | 1 | 1.2 s, 4.9 s | 75% | 2% | 5% | 19% | Machines 1.1 times slower |
+| Merge the maps | 51 | 138 | 140 | 144 | 4 | 1.2 s, 3.7 s | 79% | 2% | 5% | 14% | Machines 1.5 times slower |
+| Split the buckets | 148 | 319 | 322 | 333 | 11 | 3.1 s, **35 s** | 31% | 19% | 12% | 38% | Waiting for others' parcels: their own pace was 0.9 of the median's |
+| Pair the stops | 163 | 345 | 351 | 367 | 16 | 2.3 s, 11 s | 31% | 17% | 12% | 40% | Machines 1.2 times slower, and then a few readers of slow links |
+| The history | 378 | 410 | 419 | 428 | 10 | 0.7 s, 7.3 s | 35% | 5% | 7% | 52% | A link of 146 Mbit/s against 1,794. Its node was shunned, and 100 GB were read again |
+| Merge it | 429 | | | 458 | | 1.2 s, 3.8 s | 28% at first | 9% | 9% | 55 to 94% | Machines over twice as slow, and too few tasks |
+| The rows, beside the first 780 steps | 459 | 677 | 681 | 688 | 7 | 3.7 s, 10 s | 36% | 15% | 9% | 40% | Machines 1.2 times slower |
+
+The steps have no such row, since ranks hand in their times at the run's end. `drumline report` gave, up to step 4,470: 30% own work, 52% in the exchange, and 13% waiting for rows. A mean rank worked for 90 ms of a usual step's 200 to 300.
+
+### What stands in the way
+
+1. **The step waits for the most robbed of over 110 machines.** Slow ones had turns of 300 to 480 ms against 110. The gang made 293 moves and used 252 machines in turn, and the step got no shorter. The rehearsal's six machines took 80 ms. We had chosen 2 slots to halve the arithmetic, and that was a wrong guess: the wider gang was slower than the earlier run's 230 ms on 1 slot.
+2. **Full disks turned one loss into twelve.** About 30 nodes had under 2 GB free, while a quarter of all disk was. Those that filled dropped the scan's outputs. Nothing showed until the loss: then 3.0 TB were read again for a share of 0.25, over 400 s, while the gang trained on second copies.
+3. **That repair ran on few machines.** When the copies ran out the gang stood for 166 s, with 85% of the cores idle and under 40 splits in each 40 s, on 4 to 12 machines. Then 460 ran at once on 260. We did not find what held them back. Nearly full nodes leave a recovery to others, but only a tenth were that full.
+4. **Stolen time lengthened the shuffle,** from 145 s to 219, and a slow link was shunned with no fault. So 0.3% was read twice, where the target is 0.1%.
+5. **A stored call costs 25 s more** before its first task than the plain program did, part of it from the cold cache.
+
+We changed nothing after this run, since no second one could have checked a change.
+
+A simulated expected failure in `tests/data/engine/test_recovery_room.py` shows the second point. By the code, a full node drops all of its scan outputs before it moves any rows, and rows that are read again are placed without regard to free disk.
