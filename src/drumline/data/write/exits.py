@@ -2,6 +2,7 @@
 
 import concurrent.futures.thread  # noqa: F401  Its exit handler must be older than ours, to run after it.
 import contextlib
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -27,8 +28,12 @@ def delaying_exit() -> Iterator[None]:
 def _await_writes() -> None:
     """Python would wait for the same threads next. A forked child has none of them alive."""
     _has_ended.set()
-    while any(each.is_alive() and not each.daemon for each in list(_writers)):
-        time.sleep(0.01)
+    try:
+        while any(each.is_alive() and not each.daemon for each in list(_writers)):
+            time.sleep(0.01)
+    except KeyboardInterrupt:  # Python has chosen its exit code already, and that may be 0.
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGINT)
 
 
 threading._register_atexit(_await_writes)  # type: ignore[attr-defined]  # `atexit` comes too late.
