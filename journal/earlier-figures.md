@@ -574,3 +574,114 @@ killed. There were 368 pauses, kills and wiped disks. Every other job gave the c
 or spilled byte was left. The leader's own memory stayed at 34 MB and each node's at about 21 MB, with no growth in descriptors or disk. An etcd member
 took up to 97 MB, and had not clearly levelled. Its memory rises between snapshots, 10,000 writes apart, and its log took 128 MB.
 [The journal](#the-soak-020) has each daemon's figures.
+
+## One host, as the manual of 0.7.0 had it
+
+Every figure is of 0.6.0, apart from those of failing machines, which were added during the work on 0.8.0.
+
+### Hardware and method
+
+The hosts were two virtual machines with 32 AMD EPYC cores and 128 GB, running nothing else. The nodes are processes, and talk over loopback. The first machine ran commit 2e16938 in turn with the peers. The second ran commit 4c71566, and gave all figures from "Tight memory" on. Later fixes were not timed.
+
+Each case ran three times, and no run is left out. A single figure is the median, with the worst round in brackets. Whole runs differ by a tenth or more, so they cannot show a difference of a few percent. Every run of the nightly job checks each epoch's rows, and each run with a fault ended with the clean run's bits.
+
+[`one-host-0.6.0.jsonl`](../benchmarks/results/one-host-0.6.0.jsonl) has the runs.
+
+### The nightly job
+
+The `host` size has 8 GB of newly generated logs, 8 nodes of 4 slots with 2 GB stores, 16 workers and 20 epochs. [Install the peers](../benchmarks/peers/README.md), and run:
+
+```sh
+python -m benchmarks.jobs.compare host prep polars mpi spark ray --seeds 97 97 97 --peers ../peers-venv/bin/python
+```
+
+| | Seconds in each round | Over Drumline's | Preprocessing alone, s |
+|---|---|---|---|
+| **Drumline** | 51.9, 53.2, 48.0 | | 2.17 (2.29) |
+| Drumline, with one node killed halfway | 52.9, 43.9, 43.7 | | |
+| Polars and MPICH on shared memory, with no fault tolerance | 41.4, 37.7, 36.6 | 0.73x | 2.55 (2.60) |
+| Spark 4.3.0, tuned | 138, 120, 120 | 2.3x | 7.94 (8.02) |
+| Ray 2.61.0, tuned | 163, 157, 183 | 3.1x | 11.3 (11.9) |
+| One Polars process on all cores | | | 2.21 (2.34) |
+
+A kill does not speed the job up: the median step swings between 1.1 and 1.4 ms from run to run. On the second machine, the job took 50.7, 57.4 and 79.8 s clean, and 53.1, 52.6 and 58.0 s with a kill. In its third round, that virtual machine waited unusually long for its host's cores.
+
+Drumline's whole time includes starting Python and importing, and its preprocessing time does not. Spark and Ray spend about 60% of their time in all-reduces over gloo, whose cost varies by machine, so your ratios may differ.
+
+| On the first machine | |
+|---|---|
+| From launch to the first step | 3.35 s (3.59) |
+| A step | 1.37 ms (1.40) |
+| A step's p99 | 1.85 ms (1.95) |
+| Gaps of over 0.5 ms between steps, after the first epoch | 1.2% of the time (1.2%) |
+| From the kill to the next step | 0.69 s (0.72) |
+| Until the run is past the step of the kill | 1.1 s (1.7) |
+| Input read again after the kill | 0.86 GB (0.86) |
+
+### Tight memory and a pause
+
+`python -m benchmarks.jobs.nightly --seed 97 --size SIZE --epochs N` runs the same logs through stores of 256 MB. `rough` is two jobs whose gangs do not fit at once, with a node paused for 10 s.
+
+| | |
+|---|---|
+| `tight`, 4 epochs | 13.2 s (13.8) |
+| `rough`, 2 epochs, both jobs | 21.2 s (21.9) |
+| That time over two clean runs in a row | 1.33 (1.38) |
+| From the pause to the next step | 5.1 s (5.2) |
+
+### Machines that keep failing
+
+`python -m benchmarks.faults.storm --seconds 70 --stable --case CASE` runs the nightly job, with sleeps for work, on 24 logical machines that are lost without warning and replaced.
+The pace is the clean run's time over this run's. Each of three runs ended with the clean run's bits. They were made at 443e04b2 and 48380965, when such a machine was declared dead after 2 s of silence, and not the later 3.75.
+
+| A machine is lost | Pace | 0.7.0, in alternate runs |
+|---|---|---|
+| Every 10 s (`churn-10`) | 83, 84 and 94% | 84, 85 and 88% |
+| Every 5 s (`churn-5`) | 72, 74 and 85% | 65, 69 and 69% |
+
+### All-reduce
+
+`python -m benchmarks.network.all_reduce --ranks 16 --seconds 1` times a float32 sum in a tight loop, with one rank on each node.
+
+| Size | Median, ms | p99, ms |
+|---|---|---|
+| 42 KB | 0.159 (0.162) | 0.41 (0.52) |
+| 1 MB | 1.48 (1.60) | 1.77 (1.78) |
+| 16 MB | 25.5 (27.4) | 29.2 (29.8) |
+
+### Tasks and actors
+
+`python -m benchmarks.scale.tasks` counts the empty calls a second that one program makes on 8 nodes. Starting that cluster and getting the first result takes 0.59 s (0.67).
+
+| | One at a time | 2,000 at once |
+|---|---|---|
+| Tasks | 2,010 (1,780) | 11,700 (9,730) |
+| Actor calls | 3,040 (2,920) | 50,800 (45,900) |
+
+### 20 jobs at once
+
+`python -m benchmarks.scale.many_jobs --seed 31` starts twelve gangs of 2 to 32 workers, four batch jobs and four jobs of tasks, on 32 slots. Their work sleeps, so this measures the sharing of slots. The waits are long because the jobs bring about 40 s of work for the whole cluster.
+
+| | |
+|---|---|
+| All done | 43.2 s (43.6) |
+| Slots held while a job waited | 100% (100%) |
+| Slot time in the users' code | 92% (91%) |
+| A gang's wait for slots: the median, and the longest | 5.0 s (8.8), and 30.8 s (31.3) |
+| The same for the other jobs | 10.7 s (12.4), and 12.5 s (14.4) |
+
+### 1,000 nodes
+
+`python -m benchmarks.scale.many_nodes --gb 0.25 --gangs 8` measures `drumline up --nodes 1000 --slots 1 --memory 32MB`. [A few settings adapt](../docs/internals/detecting-faults.md#many-nodes-on-one-host) to such a host.
+
+| | |
+|---|---|
+| `up` returns | 6.0 s (6.6) |
+| The largest idle node, resident | 26 MB (26) |
+| An idle node's share of the host's memory | 8.5 MB (8.5) |
+| The idle controller | 0.11 cores (0.11) |
+| All idle nodes together | 0.72 cores (0.76) |
+| `drumline status`, the slowest of three calls | 0.56 s (0.60) |
+| A small job with 8 workers that start cold: its first step | 5.2 s (6.0) |
+| Its whole run | 8.9 s (10.0) |
+| Host memory, with that job | 16.4 GB (16.5) |

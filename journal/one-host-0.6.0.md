@@ -6,7 +6,7 @@
 
 ## Method
 
-[The manual](../docs/performance.md) has the hardware, the commands and the peers, and [`one-host-0.6.0.jsonl`](../benchmarks/results/one-host-0.6.0.jsonl) the runs.
+[The manual of that time](earlier-figures.md#one-host-as-the-manual-of-070-had-it) has the hardware, the commands and the peers, and [`one-host-0.6.0.jsonl`](../benchmarks/results/one-host-0.6.0.jsonl) the runs.
 Each series had a machine of its own, so compare only within a table. Each version ran its own benchmark scripts from its own environment, on the same logs (seed 97).
 The older one went first in every round. There was no warm-up round, and no run was left out. Each cell has the three rounds in order.
 
