@@ -15,7 +15,7 @@ Second copies of all 6 TB would have begun after nine hours without a loss, and 
 | **Take the repair off the gang's path** | Chosen |
 
 The gang's demand already has all lost rows made again at once, the soonest first. So it waits only for those that it reads within one repair's time, and only those need a copy.
-That is the window being read, the next, and as many partitions again as the gang passed in four times the chain of usual task times. Those that it has passed stay for as long, since a restart goes back to them.
+That is the window being read, the next, and as many partitions again as the gang passed in four times the chain of usual task times. Those that it has passed stay for as long, since a restart goes back to them. The window just behind the readers [is always included](bugs/the-window-being-trained-on-had-no-copy.md).
 At 40 TB that would be about 220 GB of the 6 TB. It is capped at a quarter of the stores.
 
 It begins only if the chain takes 4 s or more. Every row then crosses the network once more in each epoch, until all are copied. So a run without losses does it only if machines without members can take the copies.

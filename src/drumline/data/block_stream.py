@@ -195,11 +195,11 @@ class BlockStream(Query):
         else:
             self._no_room_until_s = training_s + NO_ROOM_RETRY_S
 
-    def copy_next_rows(self, window: int, has_lost_node: bool) -> None:
-        """Call it about every second, with how many of the wanted partitions are being read."""
+    def copy_next_rows(self, window: int, behind: Sequence[int], has_lost_node: bool) -> None:
+        """Call it about every second, with how many wanted partitions are being read, and those before."""
         if self._stage is not None and not (self._second_copies or self._closed):
             self._next_rows = self._next_rows or NextRowCopies(self.engine, self._stage)
-            self._next_rows.follow(self._wanted, window, has_lost_node)
+            self._next_rows.follow(self._wanted, window, behind, has_lost_node)
 
     def lacks_made_rows(self) -> bool:
         """Whether a wanted partition that was made once is not stored now."""

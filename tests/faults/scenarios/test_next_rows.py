@@ -2,6 +2,10 @@
 
 import inspect
 import json
+import os
+import signal
+
+import pytest
 
 from drumline.data.scheduler.next_rows import Stretch
 from tests.faults.scenarios.gates import Gates
@@ -16,9 +20,11 @@ PROGRAM = """
 
     gates, next_rows.SLOW_REPAIR_S, next_rows.MARGIN = Gates(os.getcwd()), 0, 10**6
 
-    def follow(self, wanted, window, has_lost_node, original=next_rows.NextRowCopies.follow):
-        original(self, wanted, window, has_lost_node)
-        if window > 10 and all(each in self._stage.seconds for each in wanted[:window]):
+    def follow(self, wanted, window, *rest, original=next_rows.NextRowCopies.follow):
+        if gates.passes("step 2") < 2:  # By then the readers have reported the end of the first window.
+            return
+        original(self, wanted, window, *rest)
+        if window > 10 and all(each in self._stage.seconds for each in [*range(21), *wanted[:window]]):
             print("copied", len(self._stage.seconds), self._stage.holders[10], flush=True)
 
     next_rows.NextRowCopies.follow = follow
@@ -41,7 +47,9 @@ PROGRAM = """
 """
 
 
-def test_it_steps_on_though_no_lost_row_can_be_made_yet(make_cluster):
+@pytest.mark.parametrize("must_restart", [False, True])
+def test_it_steps_on_though_no_lost_row_can_be_made_yet(make_cluster, must_restart):
+    """Steps 0 to 20 read a block each. The members have those in hand, so only new ones need the copies."""
     cluster = make_cluster(up=False)
     cluster.env["PYTHONPATH"] = str(cluster.write(EACH_NODE_A_MACHINE, "hook/sitecustomize.py").parent)
     cluster.write(inspect.getsource(inspect.getmodule(Gates)), "gates.py")
@@ -51,7 +59,10 @@ def test_it_steps_on_though_no_lost_row_can_be_made_yet(make_cluster):
     _, count, holder = next(line for line in program.stdout.splitlines() if "copied" in line).split()
     assert int(count) < 64
     gates.shut("making")
+    members = cluster.status()["gangs"][0]["members"]
     cluster.kill(holder)
+    if must_restart and all(member["node"] != holder for member in members):
+        os.kill(gates.waiting("step 2")[0], signal.SIGKILL)
     gates.open("step 2")
     cluster.wait_for_status(lambda _: gates.passes("step 20"))
     gates.open("making")
@@ -65,3 +76,8 @@ def test_the_stretch_reaches_as_far_ahead_as_the_gang_has_lately_come():
     assert found[0] == 87 and sorted(found) == list(range(87 - 33, 87 + 4 + 33))
     assert stretch.move(range(87, 1000), 2, 10, most=5, now=30) == [87, 88, 89, 90, 91]
     assert stretch.move(range(87, 1000), 2, 10, most=1000, now=50) == [87, 88, 89, 90]
+
+
+def test_the_stretch_has_the_window_behind_though_it_never_saw_that_pass():
+    assert Stretch().move(range(4, 99), 2, 10, most=99, now=0, behind=[2, 3]) == [4, 5, 6, 7, 3, 2]
+    assert Stretch().move(range(4, 99), 2, 10, most=5, now=0, behind=[2, 3]) == [4, 5, 6, 7, 3]

@@ -72,7 +72,7 @@ class MemoryBlockStream:
     def keep_second_copies(self):
         pass
 
-    def copy_next_rows(self, window, has_lost_node):
+    def copy_next_rows(self, window, behind, has_lost_node):
         pass
 
     async def consider_second_copies(self, has_lost_node, training_s):

@@ -39,8 +39,16 @@ class Stretch:
         self._passed: deque[tuple[float, int]] = deque()
         self._ahead: list[int] = []
 
-    def move(self, wanted: Sequence[int], window: int, seconds: float, most: int, now: float) -> list[int]:
-        """The most urgent first. `wanted` begins with the window that is being read."""
+    def move(
+        self,
+        wanted: Sequence[int],
+        window: int,
+        seconds: float,
+        most: int,
+        now: float,
+        behind: Sequence[int] = (),
+    ) -> list[int]:
+        """The most urgent first. `wanted` begins with the window being read, which follows `behind`."""
         for partition in self._ahead:
             if partition in wanted[:1]:
                 break
@@ -48,7 +56,8 @@ class Stretch:
         while self._passed and self._passed[0][0] < now - seconds:
             self._passed.popleft()
         self._ahead = list(wanted[: min(2 * window + len(self._passed), most)])
-        return [*self._ahead, *(partition for _, partition in reversed(self._passed))][:most]
+        passed = (partition for _, partition in reversed(self._passed))
+        return list(dict.fromkeys([*self._ahead, *reversed(behind), *passed]))[:most]
 
 
 class NextRowCopies:
@@ -58,7 +67,7 @@ class NextRowCopies:
         self._engine, self._stage, self._stretch = engine, stage, Stretch()
         self._copies: SecondCopies | None = None
 
-    def follow(self, wanted: Sequence[int], window: int, has_lost_node: bool) -> None:
+    def follow(self, wanted: Sequence[int], window: int, behind: Sequence[int], has_lost_node: bool) -> None:
         session, stage = self._engine.session, self._stage
         room, seconds = ROOM_SHARE * ample_room(session.nodes.values()), repair_s(stage)
         most = int(room // max(stage.usual_bytes, 1))
@@ -73,7 +82,7 @@ class NextRowCopies:
             ):
                 return
             self._copies = SecondCopies(self._engine, stage, only=())
-        stretch = self._stretch.move(wanted, window, MARGIN * seconds, most, time.monotonic())
+        stretch = self._stretch.move(wanted, window, MARGIN * seconds, most, time.monotonic(), behind)
         self._copies.only = kept = dict.fromkeys(stretch)
         self._copies.on_change(kept)
         self._engine.scheduler.drop_seconds(stage, session.drains.nodes, kept)

@@ -57,6 +57,8 @@ class PrefetchPolicy:
         self._released: tuple[Sequence[int], int] = (), 0  # An epoch's order, and how much of it.
         self._wanted: list[int] = []
         self.window_length = 0  # Of the slowest reader's, in partitions. The demand begins with it.
+        # A reader reports a window's end as it begins the last buffer, so the gang may still be in this one.
+        self.window_behind: Sequence[int] = ()
 
     def workers_in(self, epoch: int) -> int:
         """The size of the gang that began the epoch, which settles its plan."""
@@ -137,6 +139,8 @@ class PrefetchPolicy:
             return None, []
         start = plan.windows[window].start if window < len(plan.windows) else plan.forming.start
         self.window_length = self._needed(slowest, plan.epoch) - start
+        if window:
+            self.window_behind = plan.order[plan.windows[window - 1].start : start]
 
         read_again = self._told_epochs and (self._epochs is None or plan.epoch + 1 < self._epochs)
         read_again &= self.may_keep_all

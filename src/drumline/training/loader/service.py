@@ -353,7 +353,8 @@ class RowService:
     async def _weigh_second_copies(self) -> None:
         began = self._loop.time()
         async for _ in every(WEIGHING_INTERVAL_S):
-            self._stream.copy_next_rows(self._prefetch.window_length, self._has_lost_node)
+            window, behind = self._prefetch.window_length, self._prefetch.window_behind
+            self._stream.copy_next_rows(window, behind, self._has_lost_node)
             if not self._prefetch.is_read_once:
                 await self._stream.consider_second_copies(self._has_lost_node, self._loop.time() - began)
 
