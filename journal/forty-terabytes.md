@@ -155,3 +155,5 @@ We summed the ranks' audits from the first checkpoint after the epoch, since the
 We had kept the program's loss for the end of the epoch, and the stall below took its time. [The table of phases](where-the-time-goes.md#the-whole-epoch) says where the time went.
 
 **A last question, for the rehearsal's machines.** Does a clean run have the bits of the one that lost both machines? Only hosts with their own copies of the input take that path.
+It does: both ended with the weights d4de3958ae555071, on different machines. We had ended a first clean run by mistake before its result.
+The clean one took 904 s, against 593 with two losses an hour before, so single times on these machines say little.

@@ -118,3 +118,5 @@ These were planted in a copy of the source, and run without faults.
 | Expired rows go although a job has opened them | `readers_outlast_a_name` |
 
 A first defect for S3 was to act when the library raised after a lost answer. It never raised, so that showed nothing. A name that never ends was shown only on a doctored record.
+
+Seed 8204 then ran on 2cab3fbd, on a calmer host, and every promise held: 39 faults and 9 nights, with 91 changes of width, 14 restarts into another layout, 28 Delta writes on S3 and 6 expiries.
