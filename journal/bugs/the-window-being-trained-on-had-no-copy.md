@@ -8,7 +8,7 @@ Those three were the only ones in which the killed holder also had a member.
 In the test, the gang stood at step 2, blocks 21 to 62 had copies, and 0 to 20 had none. The restart went back to step 0, and waited for blocks that the test would not let be made.
 In a real run, that cost one repair's time. No row was wrong or lost.
 
-**Fix.** The prefetch policy names the window before the slowest reader's, and the stretch always includes it, within the same cap.
+**Fix.** The prefetch policy names the window before the slowest reader's, and the stretch includes it, unless the rows ahead fill the cap.
 
 **Why the test mostly passed.** Living members had those rows in hand, so it needed no copy at all. Its signal, "copied", was about the second window.
 It now begins copying only at step 2, waits for copies of the blocks that steps 0 to 20 read as well, and has a second case that always restarts the gang. Its limits and rows are as before.

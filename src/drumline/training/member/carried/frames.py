@@ -16,7 +16,6 @@ WRAPPERS = frozenset(
     {enumerate, filter, map, zip} | {each for each in vars(itertools).values() if isinstance(each, type)}
 )
 _SOUGHT = WRAPPERS | {GeneratorType}
-RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 Variable = tuple[FrameType, str]
 locals_of = vars(FrameType)["f_locals"].__get__  # Python's own, which `FrameReads` replaces.
 

@@ -11,9 +11,8 @@ import numpy as np
 from drumline.errors import GangFailedError
 from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.arrays import memory_of
-from drumline.training.member.carried.bytecode import assigned_in_loop
 from drumline.training.member.carried.digests import ArrayDigests, numbers_in
-from drumline.training.member.carried.frames import RESUMABLE, ActiveCall, calls_below, read_variables
+from drumline.training.member.carried.frames import calls_below, read_variables
 from drumline.training.member.carried.kinds import Globals, contents, kind_of
 from drumline.training.member.carried.marks import marks_below
 from drumline.training.member.state.in_place import has_state_dict, is_array, is_torch
@@ -24,7 +23,7 @@ Reader = partial[dict[Any, Any]]
 
 
 class Holders:
-    """The variables, attributes and entries that held an object when it was tracked, or their heirs."""
+    """The variables, attributes and entries that held an object when it was tracked."""
 
     def __init__(self, top: FrameType | None, name: str, obj: object) -> None:
         self.first, found = obj, _places_of(obj, name, [call.frame for call in calls_below(top)])
@@ -34,40 +33,6 @@ class Holders:
         self._passed_as: list[str] = []
         self._left: object = None  # The first object's summary, once the name has left it.
         self.check_at_end: Callable[[], None] = lambda: None  # Once the function has returned.
-
-    def hand_over(self, calls: list[ActiveCall]) -> None:
-        """Call where the loop over the epochs begins. The name passes to a variable that the loop assigns.
-
-        That is one which has the object from a helper that has returned, or has the container around it.
-        """
-        frames = [call.frame for call in calls]
-        if (
-            not self._places
-            or self._unwrapped(self._places[0][0]().get(self._places[0][1])) is not self.first
-        ):
-            return
-        read, key = self._places[0]
-        is_orphan = all(_has_ended(*each, frames) for each in self._places)
-        if not is_orphan and (len(self._places) > 1 or read.func is not contents):
-            return
-        sought = read()[key] if is_orphan else read.args[0]
-        assigned = {
-            (frame, name): name in site.live
-            for frame, site in calls
-            for name, value in read_variables(frame).items()
-            if value is sought and name in assigned_in_loop(site, None)
-        }
-        if not assigned:
-            return
-        # Beside other holders it may be an alias, such as `best`, and if no code reads it, a scratch name.
-        is_only = all(len(_places_of(each, self._name, frames)) == 1 for each in (sought, read()[key]))
-        if is_orphan:
-            named = [at for at, is_read in assigned.items() if at[1] == self._name and (is_read or is_only)]
-            if heirs := named or [at for at, is_read in assigned.items() if is_read and is_only]:
-                self._places = [(partial(read_variables, frame), name) for frame, name in heirs]
-                self._is_named = bool(named)
-        elif is_only and all(assigned.values()):
-            self._places = [(partial(_contents_at, *at, type(sought)), key) for at in assigned]
 
     def note_calls(self, variables: Mapping[str, Any]) -> None:
         """Call where a loop begins, with the variables of the functions around it."""
@@ -202,19 +167,6 @@ def _places_of(obj: object, name: str, frames: list[FrameType]) -> list[tuple[Re
         seen.update(inner)
         readers = [partial(contents, each, kind_of(each)) for each in inner.values() if _is_searched(each)]
     return found
-
-
-def _has_ended(read: Reader, key: Any, running: list[FrameType]) -> bool:
-    """True of a variable that nothing can assign any more."""
-    if read.func is not read_variables or read.args[0] in running:
-        return False
-    code = read.args[0].f_code
-    return not code.co_flags & RESUMABLE and key not in code.co_cellvars + code.co_freevars
-
-
-def _contents_at(frame: FrameType, variable: str, cls: type) -> dict[Any, Any]:
-    value = read_variables(frame).get(variable)
-    return contents(value, kind_of(value)) if issubclass(type(value), cls) else {}
 
 
 def _readers_of(frames: list[FrameType]) -> list[Reader]:
