@@ -118,7 +118,7 @@ def clean(shared_cluster, tmp_path_factory):
 def points_for(kind, request, cluster, folder, s3=None):
     if not request.config.getoption("every_point"):
         return SAMPLES[kind]
-    night = Pipeline(cluster, folder / "counted", s3)
+    night = Pipeline(cluster, folder / f"counted-{kind.replace(' ', '-')}", s3)
     assert night.wait(night.begin()) == 0
     lane, lanes = map(int, request.config.getoption("every_point").split("/"))
     return [str(at) for at in range(lane, len(night.text("points").splitlines()) + 1, lanes)]
@@ -140,7 +140,7 @@ def test_a_kill_at_any_point(kind, request, shared_cluster, clean, s3, tmp_path)
 def test_a_pause_at_any_point(kind, request, cluster, clean, s3, tmp_path):
     store, slopes = s3 if kind == "s3" else None, dict([clean.outcome()])
     for at, point in enumerate(points_for(f"paused {kind}", request, cluster, tmp_path, store)):
-        night = Pipeline(cluster, tmp_path / f"night{at}", store)
+        night = Pipeline(cluster, tmp_path / f"paused{at}", store)
         job = night.begin(stop_at=point, meanwhile=WAIT_TO_BE_PAUSED, lives_on=True)
         wait_for((night.folder / "paused").exists, "the point")
         cluster.pause(node := night.job()["node"])
