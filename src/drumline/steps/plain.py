@@ -11,11 +11,12 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from types import FrameType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from drumline.errors import Error
 from drumline.runtime.context import program
 from drumline.runtime.failures import UnseenExit, cause_of_exit
+from drumline.runtime.replay import facts
 from drumline.steps import later
 from drumline.steps.declaring import LEFT_EARLY, Stop, declared_steps
 from drumline.steps.running import (
@@ -39,6 +40,7 @@ class _Work(NamedTuple):
     argv: list[str]
     names: list[str]
     steps: bytes
+    facts: list[dict[str, Any]]
 
 
 class _LastAct:
@@ -62,7 +64,7 @@ def follow_program(script: str, pid: int, frames: list[FrameType | None]) -> Non
         if cause:
             raise Error(LEFT_EARLY)
         sys.modules["__main__"].__file__ = script  # Python has taken it away by now.
-        work = _Work(script, sys.argv, list(steps := declared_steps()), store_steps(steps))
+        work = _Work(script, sys.argv, list(steps := declared_steps()), store_steps(steps), facts.unlogged())
         os.set_inheritable(file := linux.memfd_create("steps"), True)
         with open(file, "wb", closefd=False) as writing:
             pickle.dump(work, writing)
@@ -105,6 +107,7 @@ def _run_all(work: _Work, file: int, folder: Path) -> int:
 def _run_one(work: _Work, position: int, folder: Path) -> None:
     new_main(work.script)
     sys.argv, program.is_over, name = work.argv, True, work.names[position]
+    facts.begin_in_file(name, folder / "facts", work.facts)
     results = {each: (folder / str(at)).read_bytes for at, each in enumerate(work.names[:position])}
     with refusing_exit(name):
         result = later.make_now(call_step(name, load_step(work.steps, name), results, folder), name)

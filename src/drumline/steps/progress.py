@@ -75,12 +75,15 @@ class Progress:
         self.plan: Entry | None = None  # The last `steps` that counts.
         self.steps: dict[str, BegunStep] = {}  # In their order.
         self._redone_in: set[float] = set()
+        self._starts: list[Entry] = []  # Of the program and of steps.
         for entry in entries:
             self._take_in(entry)
 
     def _take_in(self, entry: Entry) -> None:
         fields, is_clean = entry.fields, entry.attempt in self._clean_ends
         step = self.steps.get(fields.get("step", ""))
+        if entry.kind in ("program", "begun"):
+            self._starts.append(entry)
         if entry.kind == "program":
             self.program = entry
             self._redone_in.add(fields["try_"])
@@ -99,6 +102,14 @@ class Progress:
     @property
     def names(self) -> list[str]:
         return self.plan.fields["names"] if self.plan else []
+
+    def starts_replaced_by(self, present: Entry) -> list[int]:
+        """The indices of the starts whose work does not count for a process that serves this one."""
+        counting = {present.index}
+        if present.kind == "begun" and self.plan:
+            counting |= {each.index for each in self._starts if each.attempt == self.plan.attempt}
+            counting |= {e.begun.index for name, e in self.steps.items() if name != present.fields["step"]}
+        return [each.index for each in self._starts if each.index not in counting]
 
     def is_repeatable(self, name: str) -> bool:
         return bool(self.plan and name in self.plan.fields["repeatable"])

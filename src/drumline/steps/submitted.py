@@ -14,6 +14,7 @@ from drumline.errors import ResumeError
 from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE, RELEASE_VARIABLE
 from drumline.runtime.context import is_submitted, last_end, program
+from drumline.runtime.replay import facts
 from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
@@ -68,6 +69,7 @@ class _Process:
                 with refusing_exit(name), cut_off.noting_failure():
                     self._run_step(name)
             case moves.FinishCalls(name, call):
+                self._serve(self._progress.steps[name].begun)
                 offer_definitions(self._stored_steps())
                 with refusing_exit(name):
                     self._note_result(name, later.make(call))
@@ -80,6 +82,12 @@ class _Process:
             case moves.End(code):
                 self._log.add("stopped", exit_means="stop")
                 sys.exit(code)
+
+    def _serve(self, start: Entry) -> None:
+        """From now on, what the job learns counts for the program or the step that began so."""
+        facts.begin_in_log(
+            start.fields.get("step", PROGRAM), start.index, self._progress.starts_replaced_by(start)
+        )
 
     def _tell_kept_steps(self) -> None:
         finished = [name for name, step in self._progress.steps.items() if step.result]
@@ -102,7 +110,7 @@ class _Process:
             _give_up(harm)
 
     def _run_program(self, kept: tuple[str, ...]) -> None:
-        self._log.add("program", try_=self._try.id, files=self._try.files, pins=True)
+        self._serve(self._log.add("program", try_=self._try.id, files=self._try.files, pins=True))
         try:
             code = compile(self._script.read_bytes(), self._script, "exec", dont_inherit=True)
             exec(code, vars(self._main))
@@ -155,7 +163,8 @@ class _Process:
         step = load_step(self._stored_steps(), name)
         finished: dict[str, Entry] = {key: e.result for key, e in self._progress.steps.items() if e.result}
         results = {each: partial(self._log.body, entry) for each, entry in finished.items()}
-        self._log.add("begun", step=name, try_=self._try.id, pins=not step.is_repeatable, exit_means="sequel")
+        pins = not step.is_repeatable
+        self._serve(self._log.add("begun", step=name, try_=self._try.id, pins=pins, exit_means="sequel"))
         returned = call_step(name, step, results, self._script.parents[1])
         if not is_submitted():  # A fork has returned too.
             return
@@ -170,6 +179,7 @@ class _Process:
         self._log.add("returned", body, step=name, stop=stop, exit_means="sequel")
 
     def _stop_at(self, name: str, since: int) -> NoReturn:
+        self._serve(next(each for each in self._log.entries if each.index == since))
         deeds = cut_off.go_on(since)
         what = "the program" if name == PROGRAM else f"step {name!r}"
         later_steps = [each for each in self._progress.names if each not in self._progress.steps]

@@ -16,6 +16,7 @@ from drumline.protocol.call_messages import ExitMeaning, GetCleanEnds, ListCalls
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import R, Request
+from drumline.runtime.context import is_submitted
 from drumline.system import encryption
 from drumline.system.encryption import OLD_TOKEN_VARIABLE, old_tokens
 
@@ -28,6 +29,7 @@ _LABEL = "body of an entry"
 _PART_BYTES = 768 << 10
 _FIRST_PART, _FIRST_UNLOGGED = 2**31, 2**32  # Entries have the indices below the parts of their bodies.
 _MOST_PARTS = 1024
+_FIRST_FACT = 2**62
 
 
 class Entry(NamedTuple):
@@ -58,6 +60,8 @@ class JobLog:
             if each.note and each.note.startswith(_MARK)
         ]
         self.clean_ends = set(self._ask(GetCleanEnds(self.caller)))  # Of attempts that had sequels.
+        self._facts: dict[int, dict[str, Any]] = {}
+        self._first_own_fact, self._first_unread_fact = _FIRST_FACT + (self.caller.attempt << 40), _FIRST_FACT
 
     def add(
         self,
@@ -100,6 +104,21 @@ class JobLog:
         found = (each for each in self.entries if each.kind == kind and each.index > after)
         return [each for each in found if fields.items() <= each.fields.items()]
 
+    def add_fact(self, fields: dict[str, Any]) -> None:
+        """Child processes add them too. So an index is the attempt, the count of its facts, and chance."""
+        count = sum(index >= self._first_own_fact for index in list(self._facts))
+        index = self._first_own_fact + (count << 20) + secrets.randbits(20)
+        self._ask(NoteCall(self.caller, index, _MARK + pickle.dumps(("fact", fields, self.caller.attempt))))
+        self._facts[index] = fields
+
+    def facts(self) -> list[dict[str, Any]]:
+        """Those of all the job's processes, oldest first."""
+        for each in self._list(self._first_unread_fact, 2**63):
+            if each.note and each.index not in self._facts:
+                self._facts[each.index] = pickle.loads(each.note.removeprefix(_MARK))[1]
+        self._first_unread_fact = self._first_own_fact
+        return [self._facts[index] for index in sorted(self._facts)]
+
     def _list(self, start: int, stop: int) -> list[LoggedCall]:
         calls: list[LoggedCall] = []
         while page := self._ask(ListCalls(self.caller, calls[-1].index + 1 if calls else start, stop)):
@@ -107,7 +126,7 @@ class JobLog:
         return calls
 
     def _ask(self, request: Request[R]) -> R:
-        session = self.session
+        session = self.session if is_submitted() else None  # A fork has no loop thread.
         if session and not (session.closed or session.thread.failure or session.thread.is_current):
             return session.run(session.leader.call(request))
         return self._ask_alone(request)

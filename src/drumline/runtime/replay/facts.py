@@ -1,0 +1,97 @@
+"""What a job has learnt, for all of its processes. Whatever a refusal rests on belongs here."""
+
+import json
+import os
+import pickle
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from drumline.runtime.context import in_worker, is_submitted
+from drumline.runtime.replay.job_log import job_log
+from drumline.runtime.session.session_calls import call_in_session
+
+_VARIABLE = "DRUMLINE_FACTS"  # It holds a `_Place`, so that child processes know it too.
+
+
+class Fact(NamedTuple):
+    value: Any
+    step: str  # The step that noted it, or "program".
+    is_redone: bool = False  # That step has since begun again.
+
+
+class _Place(NamedTuple):
+    step: str = "program"
+    begun: int = 0  # The index of the entry with which that step began.
+    redone: tuple[int, ...] = ()  # The same of the steps that no longer count.
+    cluster: str = ""  # The address of the one that has the job's log.
+    file: str = ""  # It stands in for the log in the steps of a program that is not submitted.
+
+
+_unlogged: list[dict[str, Any]] = []
+_noting = threading.Lock()
+
+
+def note(kind: str, key: str, value: object) -> None:
+    """Returns once it is durable. The value must be small, and is not sealed."""
+    if in_worker():
+        return call_in_session(None, note, kind, key, value)
+    place = _place()
+    fields = {"kind": kind, "key": key, "value": value, "step": place.step, "begun": place.begun}
+    with _noting:
+        if _fields_of(kind, key, place)[-1:] == [fields]:
+            return
+        if place.cluster:
+            job_log().add_fact(fields)
+        elif place.file:
+            _append(place.file, [fields])
+        else:
+            _unlogged.append(fields)
+
+
+def find(kind: str, key: str, with_redone: bool = False) -> list[Fact]:
+    """Oldest first."""
+    if in_worker():
+        return call_in_session(None, find, kind, key, with_redone)
+    place = _place()
+    found = (Fact(e["value"], e["step"], e["begun"] in place.redone) for e in _fields_of(kind, key, place))
+    return [each for each in found if with_redone or not each.is_redone]
+
+
+def begin_in_log(step: str, begun: int, redone: Iterable[int]) -> None:
+    """From now on, this process and its children work for that step."""
+    os.environ[_VARIABLE] = json.dumps(_Place(step, begun, tuple(redone), os.environ["DRUMLINE_ADDRESS"]))
+
+
+def begin_in_file(step: str, file: Path, earlier: list[dict[str, Any]]) -> None:
+    """Likewise. `earlier` is what `unlogged` gave in the program."""
+    if not file.exists():
+        _append(str(file), earlier)
+    os.environ[_VARIABLE] = json.dumps(_Place(step, file=str(file)))
+
+
+def unlogged() -> list[dict[str, Any]]:
+    return _unlogged
+
+
+def _place() -> _Place:
+    place = _Place(*json.loads(os.environ.get(_VARIABLE, "[]")))
+    is_elsewhere = place.cluster not in ("", os.environ.get("DRUMLINE_ADDRESS")) and not is_submitted()
+    return _Place() if is_elsewhere or (place.file and not os.path.exists(place.file)) else place
+
+
+def _fields_of(kind: str, key: str, place: _Place) -> list[dict[str, Any]]:
+    if place.cluster:
+        noted = job_log().facts()
+    elif place.file:
+        lines = Path(place.file).read_text().split("\n")[:-1]  # Another process may be writing the last.
+        noted = [pickle.loads(bytes.fromhex(line)) for line in lines]
+    else:
+        noted = _unlogged
+    return [each for each in noted if (each["kind"], each["key"]) == (kind, key)]
+
+
+def _append(file: str, noted: list[dict[str, Any]]) -> None:
+    with open(file, "ab", buffering=0) as lines:
+        lines.write("".join(f"{pickle.dumps(each).hex()}\n" for each in noted).encode())
