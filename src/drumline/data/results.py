@@ -75,7 +75,8 @@ class Results:
             parcels = engine.reader.read_buckets(self._stage.group, {source: [key]}, 0, part.blocks)[
                 key
             ].parcels
-            return [coder.decode([parcel]) for parcel in parcels] if keep_frames else [coder.decode(parcels)]
+            blocks = [[parcel] for parcel in parcels] if keep_frames else [parcels]
+            return [codec.aligned(coder.decode(block)) for block in blocks]
 
         while True:
             await self._query.until(lambda: task not in self._stage.missing)

@@ -355,9 +355,9 @@ class Store(ObjectReader):
         yield (lambda offset, length: owner.data[offset : offset + length]), place.size
 
     def _copy(self, place: m.Place, offset: int, length: int) -> memoryview:
-        import numpy as np
+        from drumline.storage.alignment import aligned_memory
 
-        data, pins = np.empty(length, np.uint8).data, self._pins
+        data, pins = aligned_memory(length).data, self._pins
         if pins.arena_fd is not None and place.file is not None:
             # If this read fails, the node tries, and discards the object if it fails too.
             with contextlib.suppress(OSError):

@@ -15,7 +15,7 @@ from drumline.data.files.files import FileSource
 from drumline.data.files.listing import cut_portions
 from drumline.data.files.read_ahead import WIDE_BYTES, ReadAhead
 from drumline.data.operators import allocators, codec
-from drumline.data.operators.batching import batched, rebatched
+from drumline.data.operators.batching import batched, handed_over, rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.work import Chunking, Part, part_key
 from drumline.data.planner import sizes
@@ -154,7 +154,7 @@ class ReadBlocks:
             parcels |= context.read(self.group, keys, 0, blocks)
         for ref in refs:
             if ref.rows is None:
-                yield from self._decode(ref, parcels.pop(ref.key))
+                yield from handed_over(self._decode(ref, parcels.pop(ref.key)))
                 continue
             if ref.key != last_key:
                 last = codec.merge(self._decode(ref, parcels.pop(ref.key)))

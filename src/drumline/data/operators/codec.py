@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from drumline.data.operators.flat_parcels import FlatParcels
 from drumline.data.operators.stacking import Stacking
 from drumline.errors import PlanError
+from drumline.storage.alignment import ALIGNMENT
 from drumline.storage.compression import MAX_ITEM_BYTES
 
 DataType = pl.DataType | pl.datatypes.DataTypeClass
@@ -207,6 +208,35 @@ def detached(frame: pl.DataFrame) -> pl.DataFrame:
         return pl.DataFrame(schema=frame.schema)
     coder = codec_for(frame)
     return coder.decode([memoryview(coder.batch(coder.portable(frame)).serialize())])
+
+
+def aligned(frame: pl.DataFrame) -> pl.DataFrame:
+    """For a user's code: each column's numbers start on a multiple of `ALIGNMENT`, copied if need be."""
+    moved = {each.name: _realigned(each) for each in frame.iter_columns() if not _is_aligned(each)}
+    return pl.DataFrame({e.name: moved.get(e.name, e) for e in frame.iter_columns()}) if moved else frame
+
+
+def _is_aligned(column: pl.Series) -> bool:
+    leaves = [_portable(leaf) for leaf in leaves_of(column.dtype) if leaf != pl.Object]
+    if column.is_empty() or not any(leaf.is_numeric() or leaf.is_temporal() for leaf in leaves):
+        return True
+    portable = column.cast(map_leaves(column.dtype, _portable)) if column.dtype.is_nested() else column
+    return column.n_chunks() == 1 and _starts_aligned(portable.to_arrow(compat_level=pl.CompatLevel.newest()))
+
+
+def _starts_aligned(array: pa.Array) -> bool:
+    if array.offset or (pa.types.is_large_list(array.type) and array.offsets[0].as_py()):
+        return False
+    if pa.types.is_struct(array.type):
+        return all(_starts_aligned(array.field(at)) for at in range(array.type.num_fields))
+    if pa.types.is_nested(array.type):
+        return _starts_aligned(array.values)
+    return all(values.address % ALIGNMENT == 0 for values in array.buffers()[1:2] if values)
+
+
+def _realigned(column: pl.Series) -> pl.Series:
+    coder = codec_for(frame := column.alias("values").to_frame())
+    return coder.frame_of(pa.concat_batches([coder.batch(coder.portable(frame))])).to_series()
 
 
 def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:

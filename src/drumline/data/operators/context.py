@@ -18,7 +18,10 @@ Frames = Iterator[pl.DataFrame]
 class Context:
     """One attempt at a task: its access to the store, and the `parts` that make up its output."""
 
-    def __init__(self, store: Store, task: Task, cache: dict[str, Any], compresses: bool) -> None:
+    def __init__(
+        self, store: Store, task: Task, cache: dict[str, Any], compresses: bool, has_function: bool = False
+    ) -> None:
+        self.has_function = has_function  # Of the user's. Its frames must then be `codec.aligned`.
         self.store = store
         self.task = task
         self.compresses = compresses  # Shuffle parcels. Parts stay the same, so attempts may differ in this.

@@ -234,7 +234,8 @@ class ReducerInput:
         if not parcels:
             return pl.DataFrame(schema=self.schema)
         frames = [codec.codec_of(schema).decode(run) for schema, run in parcels]
-        return codec.merge([codec.conform(frame, self.schema) for frame in frames])
+        frame = codec.merge([codec.conform(frame, self.schema) for frame in frames])
+        return codec.aligned(frame) if self.context.has_function else frame
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,5 @@
 """Copies stored rows, in a buffer's order, into the arrays that a member may keep."""
 
-import ctypes
 import math
 import pickle
 from collections.abc import Sequence
@@ -10,24 +9,18 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from drumline.storage.alignment import ALIGNMENT, aligned_memory
 from drumline.training.loader import _pick
 from drumline.training.loader.blocks import Arrays, BlockLayout, Column, Columns, Records, whole_rows
 from drumline.training.loader.lists import Lists, Texts, flattened, offsets_of, split
 
-_ALIGNMENT = 64  # Some BLAS libraries round differently at different ones.
 _STARTS, _LENGTHS = range(2)  # Stand for the names of the fields that describe a record's heap.
-
-
-def _aligned_memory(size: int) -> NDArray[np.uint8]:
-    memory = np.empty(size + _ALIGNMENT, np.uint8)
-    # Several times faster than `memory.ctypes`, and this runs for every batch.
-    return memory[-ctypes.addressof(ctypes.c_char.from_buffer(memory.data)) % _ALIGNMENT :]
 
 
 def allocate(rows: int, dtype: np.dtype[Any], shape: tuple[int, ...]) -> NDArray[Any]:
     if dtype.hasobject:
         return np.empty((rows, *shape), dtype)
-    return np.ndarray((rows, *shape), dtype, _aligned_memory(rows * math.prod(shape) * dtype.itemsize))
+    return np.ndarray((rows, *shape), dtype, aligned_memory(rows * math.prod(shape) * dtype.itemsize))
 
 
 def no_rows(columns: Columns) -> Arrays:
@@ -86,7 +79,7 @@ class SlabLayout:
         for field, run in groupby(places, lambda place: place[1][0]):
             offsets = {name: place[1] for name, place in run}
             # An odd number of cache lines, or all columns would compete for the same few places in the cache.
-            step = (-(-rows * field.itemsize // _ALIGNMENT) | 1) * _ALIGNMENT
+            step = (-(-rows * field.itemsize // ALIGNMENT) | 1) * ALIGNMENT
             strides = step, *np.empty(1, field).strides
             self.runs.append((list(offsets), field.shape, field.base, self.size, strides))
             for offset in offsets.values():
@@ -99,7 +92,7 @@ class Slab:
     """Rows that are copied out of one or more buffers, cheaply enough for every step."""
 
     def __init__(self, layout: SlabLayout) -> None:
-        self.layout, self.rows, self._memory = layout, 0, _aligned_memory(layout.size)
+        self.layout, self.rows, self._memory = layout, 0, aligned_memory(layout.size)
         self._heaps: list[list[Lists]] = []
 
     def add(self, records: Records, order: NDArray[np.intp]) -> None:
@@ -138,7 +131,7 @@ class Slab:
 def _values(heap: memoryview, starts: NDArray[np.int64], lengths: NDArray[np.int32], column: Column) -> Lists:
     """Moves `starts` on to the next column's values."""
     offsets = offsets_of(sizes := np.maximum(lengths, 0, dtype=np.int64))
-    values = _aligned_memory(size := int(offsets[-1]))[:size]
+    values = aligned_memory(int(offsets[-1]))
     _pick.join(heap, starts, offsets, values)
     starts += sizes
     if column.stored == "list":
