@@ -2,6 +2,7 @@
 
 import os
 import random
+from datetime import datetime, timedelta
 
 import polars as pl
 import polars.selectors as cs
@@ -71,10 +72,80 @@ def test_weighted_means_interpolation_and_offsets_equal_polars(connected, monkey
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 3))
-def test_groups_of_times_equal_polars(connected, seed):
+def test_groups_of_times_equal_polars(connected, monkeypatch, seed):
     frame, query = time_groups(seed)
-    expected = query(frame.sort("time", maintain_order=True))
-    assert_frame_equal(query(dl.from_polars(frame)).collect(), expected, check_row_order=False)
+    in_order, is_rolling = frame.sort("time", maintain_order=True), not seed % 5
+    expected = query(in_order)
+    if seed % 2:
+        cut_small(monkeypatch, 20_000)
+    found = query(dl.from_polars(in_order if is_rolling else frame).repartition(5)).collect()
+    if keys := [name for name in ("k", "half") if name in expected]:  # Polars leaves their order open.
+        found, expected = (each.sort(keys, maintain_order=True) for each in (found, expected))
+    assert_frame_equal(found, expected)
+
+
+@pytest.mark.parametrize("keys", [None, "k", ["k", "j"], pl.concat_list("j"), pl.struct("j", "s")], ids=str)
+def test_what_follows_windows_of_time_takes_them_in_order(connected, monkeypatch, keys):
+    def query(rows):
+        days = rows.group_by_dynamic("when", every="5h", group_by=keys).agg(x.sum())
+        names = days.collect_schema().names()[:-2]
+        steps = {"before": x.shift(), "so_far": x.cum_sum()}
+        return days.with_columns(**{name: e.over(names) if names else e for name, e in steps.items()})
+
+    cut_small(monkeypatch, 2500)
+    expected = query(ROWS.sort("when").lazy()).collect()
+    found = query(dl.from_polars(ROWS).repartition(7)).collect()
+    assert_frame_equal(found, expected, check_row_order=keys is None)
+
+
+@pytest.mark.parametrize("method", ["group_by_dynamic", "rolling"])
+@pytest.mark.parametrize(
+    ("key", "aggregate"),
+    [
+        (x > 15, x.mean().alias("mean")),
+        ((pl.col("id") % 2).alias("x"), x.max().alias("most")),
+        (pl.col("id", "x") // 50, x.sum().alias("sum")),
+        (x > 15, pl.all().sum()),
+        ((x > 15).alias("late"), pl.nth(-1).max().alias("most")),
+    ],
+    ids=str,
+)
+def test_a_computed_key_of_windows_of_time_leaves_its_column_as_it_is(connected, method, key, aggregate):
+    frame = ROWS.select("hours", "id", "x").sort("hours")
+    length = {"every" if method == "group_by_dynamic" else "period": "20i"}
+
+    def query(rows):
+        return getattr(rows, method)("hours", group_by=key, **length).agg(aggregate)
+
+    assert_frame_equal(query(dl.from_polars(frame)).collect(), query(frame), check_row_order=False)
+
+
+@pytest.mark.parametrize(
+    ("first", "zone", "options"),
+    [
+        (datetime(2026, 3, 26), "Europe/Paris", {"every": "1d", "offset": "2h"}),
+        (datetime(2026, 10, 22), "Europe/Paris", {"every": "1d", "offset": "2h"}),
+        (datetime(2026, 3, 5), "America/New_York", {"every": "1d", "offset": "2h", "closed": "right"}),
+        (datetime(2026, 1, 31), "UTC", {"every": "1mo", "start_by": "datapoint"}),
+    ],
+)
+def test_windows_that_follow_one_another_have_each_row_once(connected, first, zone, options):
+    times = pl.datetime_range(first, first + timedelta(days=70), "30m", time_zone="UTC", eager=True)
+    rows = dl.from_polars(times.dt.convert_time_zone(zone).to_frame("at"))
+    found = rows.group_by_dynamic("at", include_boundaries=True, **options).len().collect()
+    assert found["len"].sum() == len(times)
+    assert found["_upper_boundary"][:-1].equals(found["_lower_boundary"][1:])
+
+
+def test_mistakes_with_windows_of_time_name_the_call():
+    days = dl.from_polars(ROWS).group_by_dynamic("when", every="1d", group_by="k")
+    with pytest.raises(dl.PlanError, match=r"group_by_dynamic: .*absent") as raised:
+        days.agg(pl.col("absent").sum())
+    assert "__drumline" not in str(raised.value)
+    with pytest.raises(dl.PlanError, match=r"Use agg"):
+        days.sum()
+    with pytest.raises(dl.PlanError, match="join: maintain_order"):
+        days.rows.join(days.rows, on="k", maintain_order="left")
 
 
 def test_a_sum_in_a_window_with_an_offset_does_not_wrap_round(connected, monkeypatch):

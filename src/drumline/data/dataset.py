@@ -258,7 +258,10 @@ class Dataset:
         group_by: Expressions = None,
         start_by: Literal["window", "datapoint"] = "window",
     ) -> TimeGroups:
-        """Groups the rows by windows of time that begin at even steps, and may overlap. They need no sort."""
+        """Groups the rows by windows of time that begin at even steps, and may overlap. They need no sort.
+
+        The windows come in the order of their keys, and then of their times.
+        """
         _check_choice("group_by_dynamic", "closed", closed, ClosedInterval)
         _check_choice("group_by_dynamic", "label", label, Label)
         _check_choice("group_by_dynamic", "start_by", start_by, Literal["window", "datapoint"])
@@ -296,12 +299,14 @@ class Dataset:
         validate: Validation = "m:m",
         nulls_equal: bool = False,
         coalesce: bool | None = None,
+        maintain_order: Literal["none"] | None = None,
     ) -> "Dataset":
         """Joins on equal keys. As in Polars, null keys match nothing unless `nulls_equal`.
 
         With `validate`, a repeated key on a side that is marked "1" raises `PlanError` when the plan runs.
         """
         check_dataset("join", other)
+        _refuse_maintain_order("join", maintain_order not in (None, "none"))
         if str(how) == "cross":
             raise PlanError("join: for all pairs, give both sides with_columns(one=1), and join on 'one'.")
         _check_choice("join", "how", how, JoinKind)

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING, Any
 
 import polars as pl
 
-from drumline.data.logical.expressions import parse_expressions
+from drumline.data import advice
+from drumline.data.logical.expressions import parse_expressions, plan_errors
+from drumline.data.logical.plan import without_rows
 from drumline.data.logical.selectors import columns_of
 from drumline.data.logical.trees import Tree, to_tree
 from drumline.data.logical.window_functions import ticks_in
@@ -21,33 +23,54 @@ Length = str | timedelta
 
 _TIMES = pl.Date, pl.Datetime
 _FOUR_DAYS = {"months": 0, "weeks": 0, "days": 4, "nsecs": 0}  # Months stray no further from their mean.
-_FIRST, _STEP, _START, _END = (f"__drumline_{name}" for name in ("first", "step", "start", "end"))
+_KEY, _FIRST, _STEP, _START, _END = (f"__drumline_{e}" for e in ("key_", "first", "step", "start", "end"))
 
 
 @dataclass(frozen=True)
 class TimeGroups:
     """The result of `Dataset.group_by_dynamic` and `Dataset.rolling`."""
 
-    rows: "Dataset"
+    operator: str
+    rows: "Dataset"  # With a column for each key.
     time: str
-    keys: list[str]
+    keys: dict[str, str]  # By its name in the result, each key's column.
+    _own: pl.Schema  # What the aggregates' selectors choose from.
     _aggregate: Callable[["TimeGroups", Sequence[pl.Expr]], "Dataset"]
+
+    if not TYPE_CHECKING:
+        __getattr__ = advice.missing_from_groups
 
     @classmethod
     def of(cls, operator: str, rows: "Dataset", time: Any, keys: Any, aggregate: Any) -> "TimeGroups":
-        if rows.plan.schema is None:
+        """As in Polars, a computed time replaces the column of its name, and a computed key does not."""
+        if (schema := rows.plan.schema) is None:
             raise PlanError(f"{operator}: the columns' types must be known. Pass schema= to map_batches.")
-        named = parse_expressions(*parse_expressions([] if keys is None else keys), time)
-        *keys, time = rows.select(named).columns
-        if not ((dtype := (rows := rows.with_columns(named)).schema[time]).is_integer() or dtype in _TIMES):
+        *given, times = parse_expressions(*parse_expressions([] if keys is None else keys), time)
+        *names, time = rows.select(*given, times).columns
+        columns, named = {name: name for name in names}, []
+        for key in given:
+            if not key.meta.is_column_selection() and (
+                taken := schema.keys() & set(rows.select(key).columns)
+            ):
+                columns |= {name: f"{_KEY}{name}" for name in taken}
+                key = key.name.map(columns.__getitem__)
+            named.append(key)
+        keyed = rows.with_columns(*named, times)
+        if not ((dtype := keyed.schema[time]).is_integer() or dtype in _TIMES):
             raise PlanError(f"{operator}: {time!r} is {dtype}, and must be an integer, a Date or a Datetime.")
-        return cls(rows, time, keys, aggregate)
+        return cls(operator, keyed, time, columns, rows.with_columns(times).schema, aggregate)
+
+    def named_keys(self) -> list[pl.Expr]:
+        return [pl.col(own) if own == name else pl.col(own).alias(name) for name, own in self.keys.items()]
 
     def agg(self, *aggs: Any, **named_aggs: Any) -> "Dataset":
         """One row for each window: its keys and time, then any Polars aggregates of its rows."""
-        schema, taken = self.rows.schema, [*self.keys, self.time]
+        taken = [name for name in (*self.keys, self.time) if name in self._own]
         given = parse_expressions(*aggs, **named_aggs)
-        return self._aggregate(self, [one for each in given for one in columns_of(each, schema, taken)])
+        aggregates = [one for each in given for one in columns_of(each, self._own, taken)]
+        with plan_errors(self.operator):  # So that Polars' own complaints name no added column.
+            without_rows(self.rows.schema).group_by(self.time).agg(aggregates).collect_schema()
+        return self._aggregate(self, aggregates)
 
     def len(self, name: str | None = None) -> "Dataset":
         """The number of rows in each window."""
@@ -56,8 +79,9 @@ class TimeGroups:
 
 def rolling(groups: TimeGroups, aggregates: Sequence[pl.Expr], **window: Any) -> "Dataset":
     windows = (each.rolling(groups.time, **window) for each in aggregates)
+    keys = list(groups.keys.values())
     return groups.rows.select(
-        *groups.keys, groups.time, *(e.over(groups.keys) if groups.keys else e for e in windows)
+        *groups.named_keys(), groups.time, *(e.over(keys) if keys else e for e in windows)
     )
 
 
@@ -71,7 +95,7 @@ def dynamic(
     starts_at_first: bool,
 ) -> "Dataset":
     """Repeats each row for each of its windows. As in Polars, a key's first time says where those begin."""
-    dtype, keys = groups.rows.schema[groups.time], groups.keys
+    dtype, keys = groups.rows.schema[groups.time], list(groups.keys.values())
     exact = pl.Int64() if dtype.is_integer() else pl.Datetime("us") if dtype == pl.Date else dtype
     every = _parsed(lengths[0], dtype)
     period, offset = _parsed(lengths[1] or lengths[0], dtype), lengths[2] and _parsed(lengths[2], dtype)
@@ -97,15 +121,18 @@ def dynamic(
     rows = rows.with_columns((time.min().over(keys) if keys else time.min()).alias(_FIRST))
     rows = rows.with_columns(pl.int_ranges(lowest, gone // width + 1 + slack).alias(_STEP)).explode(_STEP)
     rows = rows.with_columns(start.alias(_START))
-    rows = rows.with_columns(_later(pl.col(_START), period, pl.lit(1), exact).alias(_END))
+    # A start that the calendar has moved would leave a gap before the next window, or overlap it.
+    end = after if period == every else _later(pl.col(_START), period, pl.lit(1), exact)
+    rows = rows.with_columns(end.alias(_END))
     rows = rows.filter(time.is_null() | is_made & time.is_between(_START, _END, closed))
     found = rows.group_by(*keys, _START, _END).agg(time.min().alias(_FIRST), *aggregates)
+    found = found.sort(*keys, _START, _END, nulls_last=True)
     bounds = {"_lower_boundary": _START, "_upper_boundary": _END} if include_boundaries else {}
     named = [
         pl.col(each).cast(exact if dtype == pl.Date else dtype).alias(name) for name, each in bounds.items()
     ]
     named.append(pl.col({"left": _START, "right": _END}.get(label, _FIRST)).cast(dtype).alias(groups.time))
-    return found.select(*keys, *named, *found.columns[len(keys) + 3 :])
+    return found.select(*groups.named_keys(), *named, *found.columns[len(keys) + 3 :])
 
 
 def _parsed(length: Length, dtype: pl.DataType) -> Tree:
