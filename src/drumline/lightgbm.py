@@ -99,7 +99,7 @@ def train(
     shared = {name: value for name, value in settled.items() if name not in OWN_TO_A_RANK}
     shared |= {"valid_sets": list(names), "having an init_score": train_set.init_score is None}
     require_same(gang, shared, SAME_VALUE)
-    require_same_features([train_set, *valid_sets])
+    require_same_features(gang, [train_set, *valid_sets])
     if not row_by_row:
         refuse_own(gang, [train_set, *valid_sets], objective is not None, "drumline.lightgbm.dataset")
     trainer = _LightGBMTrainer(gang, settled, train_set, dict(zip(names, valid_sets, strict=True)))
@@ -189,6 +189,9 @@ class _LightGBMTrainer:
 
     def evaluated_labels(self) -> list[np.ndarray]:
         return [np.asarray(() if each.label is None else each.label) for each in self._valid_sets.values()]
+
+    def feature_names(self) -> list[str] | None:
+        return lightgbm_rows.names_of(self._train_set)
 
     def training_sums(self) -> dict[str, np.ndarray]:
         return lightgbm_rows.sums_of(self._train_set)

@@ -16,6 +16,7 @@ from xxhash import xxh3_64_digest
 from drumline.boosting import xgboost_settings
 from drumline.boosting.columns import (
     ShareName,
+    made_features,
     made_sums,
     note_made,
     read_columns,
@@ -151,7 +152,7 @@ def train(
         refuse_stopping_dart(early_stopping_rounds)
     shared = {name: value for name, value in params.items() if name not in OWN_TO_A_RANK}
     require_same(gang, shared | {"evals": [name for _, name in evals], "maximize": maximize}, SAME_VALUE)
-    require_same_features(matrices)
+    require_same_features(gang, matrices)
     if not row_by_row:
         refuse_own(gang, matrices, obj is not None, "drumline.xgboost.matrix")
     connect(gang)
@@ -260,6 +261,7 @@ class _XGBoostTrainer:
 
     def begin(self, saved: Saved, rounds_done: int, objective: Callback) -> int:
         self._own_metrics = OwnMetrics(self._gang, saved, [(xgb.collective, "allreduce")])
+        self._unnoted: Saved | None = saved
         model = bytearray(saved.model) if rounds_done else self.load(saved) if saved.model else None
         if model and "c" in (self._dtrain.feature_types or ()):
             _check_codes(xgb.Booster(model_file=bytearray(saved.model)), self._dtrain)
@@ -287,6 +289,9 @@ class _XGBoostTrainer:
 
     def boost(self, number: int, objective: Callback, metric: Callback) -> list[Score]:
         self._update(number, objective)
+        if self._unnoted:  # The booster is configured only now.
+            self._unnoted.metrics = json.loads(self._booster.save_config())["learner"]["metrics"]
+            self._unnoted = None
         values = {
             (name, kind): value
             for matrix, name in self._evals
@@ -342,6 +347,9 @@ class _XGBoostTrainer:
     def evaluated_labels(self) -> list[np.ndarray]:
         return [matrix.get_label() for matrix, _ in self._evals]
 
+    def feature_names(self) -> list[str] | None:
+        return made_features(self._dtrain) or list(self._dtrain.feature_names or ()) or None
+
     def training_sums(self) -> dict[str, np.ndarray]:
         matrix, features = self._dtrain, np.zeros(self._dtrain.num_col(), np.uint32)
         if made := made_sums(matrix):
@@ -396,6 +404,10 @@ class _XGBoostTrainer:
     @classmethod
     def result(cls, saved: Saved) -> xgb.Booster:
         booster = cls.load(saved)
+        if saved.metrics:
+            config = json.loads(booster.save_config())
+            config["learner"]["metrics"] = saved.metrics
+            booster.load_config(json.dumps(config))
         if saved.best_rounds:
             booster.best_iteration = saved.best_rounds - 1
             if scores := saved.scores_at(saved.best_rounds):

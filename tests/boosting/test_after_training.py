@@ -69,10 +69,13 @@ def test_the_booster_has_the_librarys_best_round_and_score(library, patience):
     assert not patience or 0 < returned.best_iteration < 18
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no saved model holds them")
 def test_xgboosts_booster_keeps_its_metrics():
     def fit(gang):
         rows = xgb.DMatrix(*table("training")[:2])
-        return dl.xgboost.train(gang, {"eval_metric": ["mae", "mphe"]}, rows, 2, row_by_row=True).eval(rows)
+        return dl.xgboost.train(gang, params, rows, 2, row_by_row=True)
 
-    assert re.findall(r"eval-(\w+)", dl.train(fit, workers=1).values[0]) == ["mae", "mphe"]
+    params = {"eval_metric": ["mae", "mphe", "quantile"], "huber_slope": 3, "quantile_alpha": 0.8}
+    rows = xgb.DMatrix(*table("training")[:2])
+    scores = dl.train(fit, workers=1).values[0].eval(rows)
+    assert re.findall(r"eval-(\w+)", scores) == params["eval_metric"]
+    assert scores == xgb.train(params, rows, 2).eval(rows)

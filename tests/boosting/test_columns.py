@@ -168,3 +168,53 @@ def test_a_matrix_to_evaluate_on_takes_its_references_bins_and_types():
         return held.feature_types
 
     assert dl.train(fit, rows(), validation=rows(), workers=2).values[0] == ["c", "q"]
+
+
+@both
+@pytest.mark.parametrize(
+    ("named", "difference"),
+    [((["w", "id"], "odd"), "their features"), ((["id", "w"], "even"), "their label or weight")],
+)
+def test_ranks_must_name_the_same_columns(library, named, difference):
+    def fit(gang):
+        training = maker(library)(gang, *(named if gang.rank else (["id", "w"], "odd")))
+        with pytest.raises(ValueError, match=f"ranks 0 and 1 differ in {difference}"):
+            boost(gang, library, training)
+        return gang.step
+
+    assert dl.train(fit, rows(), workers=2).values == [0, 0]
+
+
+@both
+@pytest.mark.parametrize("is_own", [False, True])
+def test_a_warm_start_must_name_the_models_features(library, is_own):
+    def run(features, **options):
+        def fit(gang):
+            if not is_own:
+                return boost(gang, library, maker(library)(gang, features, "odd"))
+            make, share = xgb.DMatrix if library == "xgboost" else lgb.Dataset, gang.share()
+            frame = pl.DataFrame({name: share[name] for name in features}).to_pandas()
+            return boost(gang, library, make(frame, share["odd"]))
+
+        return dl.train(fit, rows(), workers=1, **options).values[0]
+
+    first = run(["id", "w"], name=(name := f"named-{library}-{is_own}"))
+    assert len(run(["id", "w"], init_from=name)) > len(first)
+    with pytest.raises(dl.ResumeError, match=r"features \['id', 'w'\], and these rows have \['w', 'id'\]"):
+        run(["w", "id"], init_from=name)
+
+
+def test_a_warm_start_notices_a_feature_that_has_moved_to_another_array():
+    def run(split, **options):
+        parts = [pl.col("id") % 7, pl.col("id") % 5, pl.col("w")]
+        arrays = rows().with_columns(a=pl.concat_arr(parts[:split]), b=pl.concat_arr(parts[split:]))
+        dl.train(
+            lambda gang: boost(gang, "lightgbm", maker("lightgbm")(gang, ["a", "b"], "odd")),
+            arrays,
+            workers=1,
+            **options,
+        )
+
+    run(1, name="arrays")
+    with pytest.raises(dl.ResumeError, match=r"a\[1\].*a\[2\]"):
+        run(2, init_from="arrays")

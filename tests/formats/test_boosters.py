@@ -134,6 +134,13 @@ def test_the_scores_are_remembered():
     assert (saved.scores_at(3), saved.scores_at(4)) == ([("held", "auc", 0.75)], [])
 
 
+def test_the_features_and_metrics_are_remembered():
+    """Never write this file again."""
+    data = Path(__file__).with_name("booster-state-2-features.bin").read_bytes()
+    saved = Saved.read(unpack(*msgspec.msgpack.decode(data, type=tuple[Packed, dict[str, bytes]])), "xgboost")
+    assert (saved.features, saved.metrics) == (["km", "route[8]"], [{"name": "mae"}])
+
+
 if __name__ == "__main__":
     for each in ("xgboost", "lightgbm"):
         booster = train(each, STORED_ROUNDS, Tracker(), snapshots=(snapshots := []))

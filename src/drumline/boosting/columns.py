@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from xxhash import xxh32_intdigest
 
-from drumline.boosting.ranks import column_sums
+from drumline.boosting.ranks import column_sums, require_same
 from drumline.errors import PlanError
 from drumline.training.api import Gang
 
@@ -21,10 +21,12 @@ class Columns(NamedTuple):
     label: np.ndarray
     weight: np.ndarray | None
     names: tuple[list[str], str, str | None]  # Of those three.
+    places: list[str]  # The features' names, each with its width if it is an array.
 
 
 class _Made(NamedTuple):
     features: list[str]
+    others: tuple[str, str | None]  # The label and the weight.
     sums: dict[str, np.ndarray]
     digest_of: Callable[[Any], object]  # Of what the library lets the user change afterwards.
     digest: object
@@ -63,7 +65,11 @@ def read_columns(
         raise ValueError("name at least one column of features")
     table = parts[0] if len(parts) == 1 and parts[0].ndim == 2 else np.column_stack(parts)
     weights = None if weight is None else without_nulls(weight)
-    return Columns(table, without_nulls(label), weights, (names, label, weight))
+    places = [
+        name if part.ndim == 1 else f"{name}[{part.shape[1]}]"
+        for name, part in zip(names, parts, strict=True)
+    ]
+    return Columns(table, without_nulls(label), weights, (names, label, weight), places)
 
 
 def note_made(gang: Gang, matrix: object, columns: Columns, digest_of: Callable[[Any], object]) -> None:
@@ -72,7 +78,7 @@ def note_made(gang: Gang, matrix: object, columns: Columns, digest_of: Callable[
     for part, values, names in zip(PARTS, columns[:3], columns.names, strict=True):
         of_names = xxh32_intdigest(repr(names).encode()) if gang.rank == 0 else 0
         sums[part] = np.append(column_sums(values), np.uint32(of_names))
-    _made[matrix] = _Made(columns.names[0], sums, digest_of, digest_of(matrix))
+    _made[matrix] = _Made(columns.places, columns.names[1:], sums, digest_of, digest_of(matrix))
 
 
 def made_sums(matrix: object) -> dict[str, np.ndarray] | None:
@@ -81,9 +87,19 @@ def made_sums(matrix: object) -> dict[str, np.ndarray] | None:
     return made.sums if made and made.digest_of(matrix) == made.digest else None
 
 
-def require_same_features(matrices: Iterable[object]) -> None:
+def made_features(matrix: object) -> list[str] | None:
+    return made.features if (made := _made.get(matrix)) else None
+
+
+def require_same_features(gang: Gang, matrices: Iterable[object]) -> None:
     """The libraries know a feature only by its place."""
-    for one, other in pairwise(_made[each].features for each in matrices if each in _made):
+    made = [_made[each] for each in matrices if each in _made]
+    names = {
+        "their features": [each.features for each in made],
+        "their label or weight": [each.others for each in made],
+    }
+    require_same(gang, names, "name the same columns in the same order on every rank")
+    for one, other in pairwise(each.features for each in made):
         if one != other:
             raise PlanError(
                 f"one set of rows has the features {one}, and another {other}. Name the same columns in the "

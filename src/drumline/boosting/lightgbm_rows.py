@@ -12,7 +12,7 @@ from lightgbm.basic import _data_from_pandas
 from lightgbm.compat import pd_CategoricalDtype, pd_DataFrame
 from xxhash import xxh3_64_digest
 
-from drumline.boosting.columns import made_sums
+from drumline.boosting.columns import made_features, made_sums
 from drumline.boosting.lightgbm_settings import is_on, objective_of
 from drumline.boosting.own_codes import check_features
 from drumline.boosting.ranks import SAME_COLUMNS, column_sums, first_difference, gathered, require_same
@@ -111,6 +111,18 @@ def digest_of_fields(rows: lgb.Dataset) -> list[bytes | bool]:
         xxh3_64_digest(np.ascontiguousarray(each).data) if isinstance(each, np.ndarray) else each is None
         for each in (rows.data, rows.label, rows.weight, rows.init_score)
     ]
+
+
+def names_of(rows: lgb.Dataset) -> list[str] | None:
+    """Of a Dataset that is not yet constructed."""
+    if made := made_features(rows):
+        return made
+    names, table = rows.feature_name, rows.data
+    if names == "auto":
+        names = getattr(table, "column_names", None) or getattr(
+            table, "columns", ()
+        )  # Arrow's, or a frame's.
+    return [str(each) for each in names] or None
 
 
 def sums_of(rows: lgb.Dataset) -> dict[str, np.ndarray]:

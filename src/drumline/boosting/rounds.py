@@ -40,6 +40,8 @@ class Saved:
     kept_rounds: int = 0  # This run's first rounds, which LightGBM grew with other parameters.
     binned: list[bytes] | None = None  # Of rows that are only bins: digests of their order, and of those.
     edits_of_bins: int = 0
+    features: list[str] | None = None  # Their names, in the model's order, if its rows ever had any.
+    metrics: list[Any] = field(default_factory=list)  # As XGBoost configured them. Its models leave them out.
     version: int = VERSION
 
     @classmethod
@@ -97,6 +99,9 @@ class RoundTrainer(Protocol[B]):
 
     def evaluated_labels(self) -> list[np.ndarray]:
         """Of this rank's rows in each set, before `begin`."""
+
+    def feature_names(self) -> list[str] | None:
+        """If the training rows have any, before `begin`."""
 
     def training_sums(self) -> dict[str, np.ndarray]:
         """The `column_sums` of this rank's features, labels and weights, before `begin`."""
@@ -197,6 +202,16 @@ def _digests(gang: Gang, saved: Saved, trainer: RoundTrainer[B]) -> dict[str, by
     return {name: xxh3_64_digest(repr(each).encode()) for name, each in totals.items()}
 
 
+def _note_features(saved: Saved, names: list[str] | None, is_warm_start: bool) -> None:
+    """A resume compares them among its other edits."""
+    if is_warm_start and names and saved.features not in (None, names):
+        raise ResumeError(
+            f"the model that is added to has the features {saved.features}, and these rows have {names}. "
+            "Name the same columns in the same order, or leave out init_from"
+        )
+    saved.features = names or saved.features
+
+
 def boost(
     gang: Gang,
     trainer: RoundTrainer[B],
@@ -221,6 +236,7 @@ def boost(
     if not gang.step:
         saved.combining_metrics, saved.kept_rounds = [], 0
         saved.binned, saved.edits_of_bins = None, 0
+    _note_features(saved, trainer.feature_names(), not gang.step and bool(saved.model))
     digests = _digests(gang, saved, trainer)
     evaluated = _checksums(gang, trainer.evaluated_labels()) if patience else None
     saved.first_round, state.has_begun = trainer.begin(saved, gang.step, objective), True
