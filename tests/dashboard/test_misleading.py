@@ -136,3 +136,30 @@ def test_a_node_that_is_passed_over_comes_first_and_a_filter_starts_at_the_first
     expect(page.locator("#nodes-pages")).to_contain_text("100 of 300")
     page.fill("#node-filter", "n1")
     expect(page.locator("#nodes-pages")).to_contain_text("50 of 111")
+
+
+@pytest.mark.parametrize(
+    ("fields", "state", "why"),
+    [
+        ({"state": "finished", "exit_code": 3, "error": None}, "stopped", "exit code 3"),
+        ({"state": "running", "node": None, "waiting_for": "job j0"}, "waiting", "waits for job j0"),
+    ],
+)
+def test_a_job_that_was_stopped_or_waits_its_turn_says_so(served, page, answers, fields, state, why):
+    answers["status"]["jobs"][0] |= fields
+    page.goto(served[0])
+    expect(page.locator("#jobs .state")).to_have_text(state)
+    expect(page.locator("#jobs")).to_contain_text(why)
+
+
+def test_a_job_is_found_by_its_key(served, page, answers):
+    answers["status"]["jobs"][0]["key"] = "monday"
+    page.goto(f"{served[0]}#job=monday")
+    expect(page.locator("#jobs [aria-current=true]")).to_contain_text("monday")
+    expect(page.locator("#traceback")).to_have_text("first")
+
+
+def test_coloured_output_is_shown_plain(served, page, answers):
+    answers["tracebacks/j1"] = "\x1b[1;31mred\x1b[0m [1;31m"
+    page.goto(f"{served[0]}#job=j1")
+    expect(page.locator("#traceback")).to_have_text("red [1;31m")

@@ -13,6 +13,8 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+export const prose = (text) => (text ? html("span", { class: "prose" }, text) : "");
+
 export const byId = (id) => document.getElementById(id);
 
 // Changes only what differs, so that a refresh keeps focus, selection and scrolling.

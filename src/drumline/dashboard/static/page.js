@@ -1,5 +1,5 @@
 import { nodeMap, ownOf, phasesOf, plot, rankTimes, reported, runLegend, stepOf, stepsOverRun, timeline } from "./charts.js";
-import { byId, bytes, count, date, duration, html, ms, show, table } from "./elements.js";
+import { byId, bytes, count, date, duration, html, ms, prose, show, table } from "./elements.js";
 import { showReport } from "./report.js";
 
 const REFRESH_MS = 1000;
@@ -12,7 +12,6 @@ const LEAST_PLOT_WIDTH = 380;
 const PLOT_GAP = 24;
 const SLOWEST_NODES = 4;
 const state = (name) => html("span", { class: `state ${name}` }, name);
-const prose = (text) => (text ? html("span", { class: "prose" }, text) : "");
 const meter = (value, max, text) => [html("progress", { value, max: max || 1 }), text];
 const sum = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const isOver = (item) => ["finished", "failed", "cancelled", "ended"].includes(item.state);
@@ -33,6 +32,10 @@ const dueOf = (job) => (job.due_at ? html("span", { class: `prose ${job.is_late 
 const nodeState = (node) => (node.state === "alive" && node.trouble
   ? [html("span", { class: "state amber" }, "passed over"), html("div", { class: "prose" }, node.trouble)]
   : state(node.draining ? "draining" : node.state));
+const isStopped = (job) => job.state === "finished" && job.exit_code;
+const awaitsMachine = (job) => job.waiting_for && job.is_submitted && !job.node;
+const jobState = (job) => (job.silent_s ? "silent" : isStopped(job) ? "stopped" : awaitsMachine(job) ? "waiting" : job.state);
+const withoutColours = (text) => text.replace(/\x1b\[[0-?]*[ -/]*[@-~]/g, "");
 const titleOf = (gang) => `${gang.run} ${gang.name ?? ""}`.trim();
 
 const pages = {}; // The page that each table shows, from 0.
@@ -95,8 +98,9 @@ function showGangs(gangs, shown) {
 
 function showJobs(jobs, shown) {
   showTable("jobs", ["Job", "State", "Started", "Took", "Due", "Why"], jobs, (job) => [
-    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}`), state(job.silent_s ? "silent" : job.state), date(job.started_at), took(job), dueOf(job),
-    prose(job.waiting_for ? `waits for ${job.waiting_for}` : job.error),
+    job.id, link("job", job.id, job === shown, `${job.id} ${job.name}${job.key ? ` (${job.key})` : ""}`),
+    state(jobState(job)), date(job.started_at), took(job), dueOf(job),
+    prose(job.waiting_for ? `waits for ${job.waiting_for}` : isStopped(job) ? `a step stopped it with exit code ${job.exit_code}` : job.error),
   ], "No job has run yet.");
 }
 
@@ -196,7 +200,7 @@ function showFailure(gang, job) {
   const isAtEnd = (pre) => !pre || pre.scrollHeight - pre.clientHeight - pre.scrollTop < 2;
   const following = (isCancelled ? ["log"] : ["traceback", "log"]).filter((part) => isAtEnd(byId(part)));
   const block = (part, heading) => [html("h3", { "data-key": part }, heading),
-    html("pre", { id: part, tabindex: 0, "data-key": `${part} ${id}` }, failure[part] ?? "Loading…")];
+    html("pre", { id: part, tabindex: 0, "data-key": `${part} ${id}` }, withoutColours(failure[part] ?? "Loading…"))];
   const title = isCancelled ? `Where ${id} stood ${job.timed_out ? "at its timeout" : "when it was cancelled"}` : `Why ${id} failed`;
   show("failure", html("h2", {}, hasTraceback ? title : `Output of ${id}`),
     !hasTraceback ? [] : failure.traceback === "" ? html("p", { class: "prose" }, job?.error)
@@ -221,7 +225,7 @@ function showTasks(job) {
     task.lease, prose(task.stage),
     [`${first}${more.length ? ` and ${more.length} more` : ""}`, prose(task.is_extra && " (an extra attempt, since an older one is slow)")],
     task.node, task.pid,
-    duration(task.age_s), task.output && html("span", { class: "prose output" }, task.output),
+    duration(task.age_s), task.output && html("span", { class: "prose output" }, withoutColours(task.output)),
   ]);
   const when = job?.silent_s ? `were running when its program last reported, ${duration(job.silent_s)} ago` : "are running";
   show("tasks-title", rows.length ? `The oldest tasks that ${isOver(job) ? "were running at its end" : when}` : []);
@@ -250,7 +254,8 @@ function showEvents(events) {
 // Until something is chosen, running work comes before an old run's job, and an old error is left out.
 function choose(gangs, jobs) {
   const [run, id] = [chosen().get("run"), chosen().get("job")];
-  if (id) return [gangs.find((gang) => gang.job === id), jobs.find((job) => job.id === id)];
+  const named = id && (jobs.find((job) => job.id === id) ?? jobs.find((job) => job.key === id));
+  if (id) return [gangs.find((gang) => gang.job === (named?.id ?? id)), named];
   const gang = run ? gangs.find((each) => each.run === run) : gangs[0];
   if (run || (gang && !isOver(gang))) return [gang, jobs.find((job) => job.id === gang?.job)];
   return [gang?.state === "failed" && gang.job !== jobs[0]?.id ? undefined : gang, jobs[0]];

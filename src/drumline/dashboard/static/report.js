@@ -1,5 +1,5 @@
 // Where a job's time went: a bar for each line of its program, and for each fault.
-import { byId, date, duration, html, show, svg, table } from "./elements.js";
+import { byId, date, duration, html, prose, show, svg, table } from "./elements.js";
 
 const COLOURS = { queue: "amber", code: "run5", query: "run4", calls: "purple", "set-up": "grey", steps: "blue", checkpoints: "green", fault: "red" };
 const LEAST_SHARE = 0.005; // Of the job, as on the command line.
@@ -27,9 +27,9 @@ export function showReport(report, jobs) {
     html("span", { class: "legend faint" }, `${accounted}% is accounted for`));
   show("report-rows", table(["Kind", "Where", "When", ...(against ? ["Change", report.job, against] : ["Time"]), "Most of it"],
     report.rows.filter(counts).map((row) => [
-      `${row.kind} ${row.where} ${row.what}`, row.kind, html("span", { class: "prose" }, `${row.where} ${row.what}`.trim()), track(row),
+      `${row.kind} ${row.where} ${row.what}`, row.kind, prose([row.where, row.what].filter(Boolean).join(": ")), track(row),
       figure(row), ...(against ? [time(row.seconds), time(row.against_s)] : []),
-      html("span", { class: "prose" }, row.parts.filter((part) => part.name && counts(part)).slice(0, PARTS_SHOWN)
+      prose(row.parts.filter((part) => part.name && counts(part)).slice(0, PARTS_SHOWN)
         .map((part) => `${part.name} ${figure(part)}`).join("; ")),
     ]), "Nothing has been measured."));
 }

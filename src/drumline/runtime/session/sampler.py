@@ -12,7 +12,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from types import FrameType
+from types import CodeType, FrameType
 from typing import NamedTuple
 
 from drumline.protocol.timeline import Activity, Kind, SessionTimeline, Timeline
@@ -67,7 +67,8 @@ class Sampler:
         self._calls: dict[BlockedCall, None] = {}
         self._began_at, self._cpu_s = time.monotonic(), time.process_time()
         self._script = os.path.basename(script)  # It is read now, since the loop must not wait for a disk.
-        self._source = linecache.getlines(script) if script and os.path.isfile(script) else []
+        lines = linecache.getlines(script) if script and os.path.isfile(script) else []
+        self._source = [line.strip() for line in lines]
 
     @contextlib.contextmanager
     def blocking(self) -> Iterator[None]:
@@ -119,8 +120,16 @@ class Sampler:
             elif not path.startswith(_LIBRARIES) and "site-packages" not in path and number:
                 mark = f"{name} {code.co_qualname} {number - code.co_firstlineno}"
                 if name == self._script and number <= len(self._source):
-                    mark = f"{zlib.crc32(self._source[number - 1].strip().encode()):x}"
+                    mark = self._mark(code, number)
                 if not called[:1].isalpha():  # Drumline may only be importing a part of itself.
                     kind, called = "code", ""
                 return Line(kind, f"{name}:{number}", called, mark)
         return Line(kind if called else "code")
+
+    def _mark(self, code: CodeType, number: int) -> str:
+        """Its text. Equal lines are told apart by their function, and by their order in it."""
+        text = self._source[number - 1]
+        mark = f"{zlib.crc32(text.encode()):x}"
+        if self._source.count(text) == 1:
+            return mark
+        return f"{mark} {self._source[code.co_firstlineno - 1 : number].count(text)} {code.co_qualname}"

@@ -1,14 +1,16 @@
 """Says what a run's wall time goes to, for its job's timeline. No I/O. See journal/job-timeline.md."""
 
 from collections import defaultdict
+from statistics import fmean
 from typing import Literal
 
-from drumline.protocol.status_messages import GangProgress
+from drumline.protocol.status_messages import GangProgress, StepTimes
 from drumline.protocol.timeline import Kind
 from drumline.runtime.session.sampler import Share
 from drumline.training.messages import MemberProgress
 
-SLOW_NODE_SHARE = 0.1  # Of a step, that the mean rank must lose to one node before that is named.
+SLOW_RANK_SHARE = 0.1  # Of a step, that the mean rank must lose to the slowest before that is named.
+WHOLE_NODE_SHARE = 0.75  # Of that loss. If the node's mean rank would cause as much, the node is named.
 _EXCHANGE: tuple[Kind, str] = "steps", "exchange"
 
 
@@ -79,9 +81,21 @@ class RunClock:
         if self._fault and progress.step <= self._undone_until:
             return [Share("fault", "steps done again", held_s, self._fault)]
         self._fault = ""
-        mean, slowest = progress.recent, progress.nodes[0].recent if progress.nodes else None
-        if mean and slowest and (lag_s := slowest.own_s - mean.own_s) > SLOW_NODE_SHARE * mean.total_s:
+        if (mean := progress.recent) and (laggard := _laggard(progress, mean)):
+            name, lag_s = laggard
             waited_s = spent[_EXCHANGE] * lag_s / max(lag_s, mean.exchange_s)
-            spent["steps", f"waiting for node {progress.nodes[0].node}"] = waited_s
+            spent["steps", f"waiting for {name}"] = waited_s
             spent[_EXCHANGE] -= waited_s
         return [Share(kind, part, held_s * each_s / total_s) for (kind, part), each_s in spent.items()]
+
+
+def _laggard(progress: GangProgress, mean: StepTimes) -> tuple[str, float] | None:
+    """Whom the mean rank has lately waited for, and how long in each step. A step waits for one rank."""
+    lags = [
+        (each.recent.own_s - mean.own_s, each.rank, each.node) for each in progress.members if each.recent
+    ]
+    lag_s, rank, node = max(lags, default=(0, 0, ""))
+    if lag_s <= SLOW_RANK_SHARE * mean.total_s:
+        return None
+    is_whole_node = fmean(each_s for each_s, _, at in lags if at == node) >= WHOLE_NODE_SHARE * lag_s
+    return f"node {node}" if is_whole_node else f"rank {rank} on node {node}", lag_s
