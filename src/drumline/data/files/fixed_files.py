@@ -1,7 +1,7 @@
 """A source's files as they were listed once."""
 
 import copy
-from typing import Any
+from typing import Any, SupportsIndex
 
 import msgspec
 
@@ -9,6 +9,7 @@ from drumline.data.files.files import FileSource
 from drumline.data.files.included import is_included
 from drumline.data.files.partition_choice import Window
 from drumline.places.storage import File, Inode
+from drumline.runtime.code import stored
 
 
 class FixedFiles(FileSource):
@@ -25,6 +26,9 @@ class FixedFiles(FileSource):
             if self._check_pin:
                 self._check_pin(self._listing.pinned_files(pinned))
         self._pinned = pinned
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        return stored.reduced_once(self) or super().__reduce_ex__(protocol)
 
     def pin(self, window: Window | None = None) -> bytes:
         return self._pinned

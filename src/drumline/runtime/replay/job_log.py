@@ -11,7 +11,7 @@ from concurrent.futures import Future
 from functools import cache
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from drumline.errors import ResumeError
+from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import ExitMeaning, GetCleanEnds, ListCalls, LoggedCall, NoteCall
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.types import Caller
@@ -59,6 +59,9 @@ class JobLog:
             for each in calls
             if each.note and each.note.startswith(_MARK)
         ]
+        for at, entry in enumerate(self.entries):
+            if apart := self.find("fields", of=entry.fields["apart"]) if "apart" in entry.fields else None:
+                self.entries[at] = entry._replace(fields=pickle.loads(self.body(apart[0])))
         self.clean_ends = set(self._ask(GetCleanEnds(self.caller)))  # Of attempts that had sequels.
         self._facts: dict[int, dict[str, Any]] = {}
         self._first_own_fact, self._first_unread_fact = _FIRST_FACT + (self.caller.attempt << 40), _FIRST_FACT
@@ -75,10 +78,16 @@ class JobLog:
         """Raises `FencedError` if another process has taken the job over. The options are `NoteCall`'s."""
         sealed = encryption.seal(_compressed(body), self._key, _LABEL) if body else b""
         starts = range(0, len(sealed), _PART_BYTES)
+        if len(starts) > _MOST_PARTS:
+            raise Error(
+                f"a job stores at most {_MOST_PARTS * _PART_BYTES:,} bytes of one thing, not {len(sealed):,}"
+            )
         entry = Entry(next(self._indices), kind, fields | {"parts": len(starts)}, self.caller.attempt)
         for index, start in zip(_parts_of(entry), starts, strict=True):
             self._ask(NoteCall(self.caller, index, sealed[start : start + _PART_BYTES]))
-        note = _MARK + pickle.dumps(entry[1:])
+        if len(note := _MARK + pickle.dumps(entry[1:])) > _PART_BYTES:
+            self.add("fields", pickle.dumps(entry.fields), of=entry.index)
+            note = _MARK + pickle.dumps((kind, {"apart": entry.index}, entry.attempt))
         about = fields.get("step") or "", _RUNS_CODE.get(kind)
         self._ask(NoteCall(self.caller, entry.index, note, pins, exit_means, *about))
         self.entries.append(entry)
