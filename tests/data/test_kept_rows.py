@@ -167,3 +167,19 @@ def test_bad_arguments_are_refused(wrong):
 def test_keys_that_a_function_would_not_see_whole_are_refused():
     with pytest.raises(dl.PlanError, match="after keep"):
         dl.range(9).repartition(by="id").keep("a", days=1)
+
+
+@pytest.mark.parametrize("way", ["reuse", "keep", "twice"])
+def test_any_call_that_gives_rows_counts_as_a_read(connected, way):
+    add = f"import drumline as dl; dl.range(7).keep({way!r}, days=1, exists='replace')"
+    if way != "keep":
+        connected.run(add)
+    rows = dl.range(3).keep(way, days=1, exists="error" if way == "keep" else "reuse").collect()
+    connected.run(add)
+    if way == "twice":
+        dl.kept(way)
+    replace = dl.remote(lambda: dl.from_polars(rows).keep(way, days=1, exists="replace").count())
+    with pytest.raises(dl.Error, match="would undo that"):
+        dl.get(replace.remote())
+    assert dl.kept(way).count() == 7
+    assert dl.get(replace.remote()) == len(rows)

@@ -3,9 +3,13 @@
 import contextlib
 import fcntl
 import multiprocessing
+import os
+import re
 import signal
 import subprocess
+import sys
 import tempfile
+from pathlib import Path
 
 import polars as pl
 import pytest
@@ -140,3 +144,16 @@ def test_a_file_system_that_grants_no_lease_shows_no_writer(tmp_path, monkeypatc
     monkeypatch.setattr(open_writers, "_LOCAL_SYSTEMS", set())
     with open_in_another_program(path := write(tmp_path / "a.csv", "n\n1\n"), "r"):
         assert read(dl.read_csv(path)).height == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_node_of_the_manuals_unit_sees_another_users_writer():
+    unit = (Path(__file__).parents[2] / "docs/deployment.md").read_text().partition("drumline node --")[2]
+    rights = re.search(r"^AmbientCapabilities=CAP_(\w+)$", unit, re.MULTILINE)[1].lower()
+    as_node = ["setpriv", "--reuid=54321", "--regid=54321", "--clear-groups"]
+    rights = f"+{rights},+dac_override"  # The second only opens this checkout to that user.
+    check = "import sys, drumline.data.files.open_writers as w; w.OpenWriters().check(sys.argv[1])"
+    with tempfile.NamedTemporaryFile("w") as file:
+        command = [*as_node, f"--inh-caps={rights}", f"--ambient-caps={rights}", sys.executable, "-B", "-c"]
+        done = subprocess.run([*command, check, file.name], capture_output=True, text=True, check=False)
+    assert "a process of another user or container has it open" in done.stderr

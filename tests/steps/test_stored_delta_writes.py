@@ -199,3 +199,20 @@ def test_a_creation_that_is_held_up_on_its_way_to_the_store_counts_once(
     code = night.step("pause_at_commit()").submit()
     release()
     assert code == 0 and night.ids() == [1] and not night.stray_files()
+
+
+def test_rows_that_an_earlier_step_has_read_undo_no_later_commit(night):
+    night.write("""
+    @dl.step(repeatable=True)
+    def look():
+        return dl.read_delta(TABLE).collect()
+
+    @dl.step(repeatable=True)
+    def mend(look):
+        if first_time("rival"):
+            rival(5)()
+        return add(dl.from_polars(look + 10), "overwrite")
+    """)
+    for redone in (), ("--redo", "mend"):
+        assert night.submit(*redone) == 1 and "--redo look" in night.output and night.ids() == [0, 5]
+    assert night.submit("--redo", "look", "--redo", "mend") == 0 and night.ids() == [10, 15]

@@ -36,13 +36,15 @@ class KeepOrder(Struct, frozen=True):
     replaces: str = ""  # The only version that it may replace.
 
 
-def refusal(order: KeepOrder, job: str) -> str:
+def refusal(
+    order: KeepOrder, job: str, advice: str = "Read it anew and call again, or --redo the step"
+) -> str:
     """For a name that has this job's rows."""
     if order.exists == "error":
         return f'keep: job {job} has taken the name {order.name!r}. Pass exists="reuse" or exists="replace"'
     return (
         f"keep: job {job} has kept {order.name!r} since this call began or read that name, and replacing its "
-        "rows would undo that. Nothing was kept. Read it anew and call again, or --redo the step"
+        f"rows would undo that. Nothing was kept. {advice}"
     )
 
 

@@ -56,6 +56,10 @@ class S3Client:
         self._has_answered = self._settings.endpoint in _answered  # It travels to executors.
         self._has_given_up = False  # Then cleaning up does not wait as long again.
 
+    @property
+    def endpoint(self) -> S3Endpoint:
+        return self._settings.endpoint
+
     def find(self, path: str) -> File | None:
         """Raises `BadKeysError` also for a missing key, if the user may not list the whole bucket."""
         place = _place(path)

@@ -1,7 +1,9 @@
 """`write_delta` gives each reader the rows that were meant, or changes nothing."""
 
+import contextlib
 import json
 import os
+import shutil
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from functools import partial
@@ -415,3 +417,115 @@ def test_a_missing_table_can_be_told_from_one_that_cannot_be_read(table, tmp_pat
         with pytest.raises(dl.InputError) as raised:
             dl.read_delta(table, version=version)
         assert not isinstance(raised.value, FileNotFoundError)
+
+
+def rival_appends(table, row):
+    deltalake.write_deltalake(table, trips(row), mode="append")
+
+
+def newest(table):
+    return deltalake.DeltaTable(table).version()
+
+
+def through_link(table):
+    (link := table.with_name("link")).symlink_to(table)
+    return dl.from_polars(dl.read_delta(link).collect())
+
+
+WAYS = {
+    "collect": lambda table: dl.from_polars(dl.read_delta(table).collect()),
+    "keep": lambda table: dl.read_delta(table).keep(str(table)[-150:], days=1),
+    "version": lambda table: dl.read_delta(table, version=newest(table)),
+    "task": lambda table: dl.from_polars(
+        dl.get(dl.remote(lambda at: dl.read_delta(table, version=at).collect()).remote(newest(table)))
+    ),
+    "link": through_link,
+}
+
+
+@pytest.mark.parametrize("options", [{"mode": "overwrite"}, {"mode": "merge", "on": "trip"}], ids=str)
+@pytest.mark.parametrize("way", WAYS)
+def test_no_write_undoes_a_commit_since_the_jobs_read_however_the_rows_went(table, way, options):
+    rows = WAYS[way](table)
+    deltalake.DeltaTable(table).update({"minutes": "99"}, predicate="trip = 1")
+    write(trips((8, 8, 8)), table, mode="append")  # Nor does a later write of its own hide that commit.
+    for _ in range(2):
+        with pytest.raises(dl.Error, match=r"would undo that change.*Read it again"):
+            rows.write_delta(table, **options)
+    dl.from_polars(dl.read_delta(table).collect()).write_delta(table, **options)
+    assert rows_of(table) == [(1, 1, 99), *FIRST[1:], (8, 8, 8)]
+
+
+def test_a_second_read_does_not_hide_what_the_first_has_missed(table):
+    rows, stated = dl.read_delta(table).collect(), dl.read_delta(table, version=0)
+    rival_appends(table, (4, 1, 40))
+    for stale in dl.from_polars(rows), stated:
+        assert dl.read_delta(table).count() == 4
+        with pytest.raises(dl.Error, match="would undo"):
+            stale.write_delta(table, mode="overwrite")
+    dl.read_delta(table, version=0).write_delta(table, mode="overwrite")
+    assert rows_of(table) == list(FIRST)
+
+
+def test_only_another_jobs_commits_to_the_replaced_rows_conflict(table):
+    rows = dl.read_delta(table).collect()
+    rival_appends(table, (4, 2, 40))
+    write(trips((5, 1, 50)), table, mode="append")
+    deltalake.DeltaTable(table).optimize.compact()
+    for _ in range(2):
+        write(rows.filter(day=1), table, mode="overwrite", partitions={"day": [1]})
+    with pytest.raises(dl.Error, match="would undo"):
+        write(rows.filter(day=2), table, mode="overwrite", partitions={"day": [2]})
+    assert rows_of(table) == [*FIRST, (4, 2, 40)]
+
+
+@pytest.mark.parametrize("was_there", [False, True])
+def test_a_table_that_has_been_made_since_the_jobs_read_is_not_overwritten(table, was_there):
+    if not was_there:
+        shutil.rmtree(table)
+    with contextlib.suppress(dl.InputError):
+        dl.read_delta(table)
+    shutil.rmtree(table, ignore_errors=True)
+    rival_appends(table, (4, 1, 40))
+    with pytest.raises(dl.Error, match="would undo"):
+        write(trips(*FIRST), table, mode="overwrite")
+
+
+def test_a_table_is_restored_from_its_copy(table, tmp_path):
+    shutil.copytree(table, tmp_path / "copy")
+    rival_appends(table, (4, 1, 40))
+    dl.read_delta(tmp_path / "copy").write_delta(table, mode="overwrite")
+    assert rows_of(table) == list(FIRST)
+
+
+def test_a_column_without_a_name_keeps_its_values(tmp_path):
+    frame = pl.DataFrame({"": ["A", "B"], "delay": pl.Series([5, 6], dtype=pl.UInt8)})
+    write(frame, tmp_path / "ours")
+    write(frame.tail(1), tmp_path / "ours", mode="merge", on="delay")
+    deltalake.write_deltalake(tmp_path / "theirs", frame)
+    for path in tmp_path.iterdir():
+        assert dl.read_delta(path).sort("delay").collect().equals(frame)
+        assert sorted(deltalake.DeltaTable(path).to_pyarrow_table()[""].to_pylist()) == ["A", "B"]
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{}, *({"delta.dataSkippingNumIndexedCols": count} for count in ("-1", "0", "2"))]
+    + [{"delta.dataSkippingStatsColumns": names} for names in ("s.a,`f`, long", "s")],
+    ids=str,
+)
+def test_the_log_has_the_bounds_that_deltalake_would_write(tmp_path, settings):
+    columns = {"p": [1, 1], "s": [{"a": 1, "b": "x"}, None], "f": [0.1, 2.5], "long": ["a" * 99, "é" * 99]}
+    columns |= {"d": [Decimal("1.10"), None], "is_on": [True, False], "day": [date.min, date.max]}
+    frame = pl.DataFrame(columns | {"at": [datetime.min, datetime.max], "raw": [b"a", b"b"]})
+    deltalake.write_deltalake(tmp_path, frame, partition_by="p", configuration=settings)
+    write(frame, tmp_path, mode="append")
+    logs = sorted(tmp_path.glob("_delta_log/*.json"))
+    actions = (json.loads(line) for log in logs for line in log.read_text().splitlines())
+    theirs, ours = (json.loads(each["add"]["stats"]) for each in actions if "add" in each)
+    for kind, text in ("minValues", "a" * 32), ("maxValues", "é" * 32 + "\U0010ffff"):
+        assert ours[kind].pop("long", None) == (theirs[kind].pop("long", None) and text)
+        assert ours[kind].pop("at", "")[:19] == theirs[kind].pop("at", "")[:19]
+        assert ours[kind] == theirs[kind]
+    ours["nullCount"].pop("raw", None)
+    assert ours["nullCount"] == theirs["nullCount"]

@@ -88,14 +88,17 @@ def keys_below(folders: Collection[str], roots: Collection[str] | None) -> dict[
     return keys
 
 
+def unclear_date(folders: Iterable[str], key: str) -> str:
+    """One of the folders, if all their dates could be read with the day or with the month first."""
+    dates = {folder: value for folder in folders if (value := partition_of(folder).get(key))}
+    return next(iter(dates), "") if all(re.match(DAY_OR_MONTH, date) for date in dates.values()) else ""
+
+
 def check_dates(folders: Collection[str], guessed: Mapping[str, Any]) -> None:
-    """Refuses dates that could all be read with the day or with the month first."""
     for key in (key for key, dtype in guessed.items() if dtype.is_temporal()):
-        dates = {folder: value for folder in folders if (value := partition_of(folder).get(key))}
-        if all(re.match(DAY_OR_MONTH, date) for date in dates.values()):
-            folder, date = next(iter(dates.items()))
+        if folder := unclear_date(folders, key):
             raise InputError(
-                f"{folder}: {date!r} may have the day or the month first. Pass "
+                f"{folder}: {partition_of(folder)[key]!r} may have the day or the month first. Pass "
                 f"hive_schema={{{key!r}: pl.String}}, and parse it with str.to_date(format)."
             )
 

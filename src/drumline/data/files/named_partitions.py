@@ -1,19 +1,31 @@
 """The partitions that a call names, by `partitions=` or by the end of its folder's path."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import compress, takewhile
 from typing import Any, Self
 
 import polars as pl
 
-from drumline.data.files.hive import as_text, folder_name, partition_of, partition_values, typed_texts
+from drumline.data.files.hive import (
+    as_text,
+    folder_name,
+    key_values,
+    partition_of,
+    partition_values,
+    typed_texts,
+    unclear_date,
+)
 from drumline.data.formats.numbers import is_text
 from drumline.errors import InputError, PlanError
-from drumline.places.leftovers import is_partition
+from drumline.places.leftovers import is_leftover, is_partition
 
 Partitions = Mapping[str, Iterable[Any]]
+Types = Mapping[str, pl.DataType]
+
+_KINDS = pl.Float64(), pl.Datetime("ns"), pl.Datetime("ns", "UTC"), pl.Time(), pl.Boolean()  # Have spellings.
 
 
 @dataclass(frozen=True)
@@ -66,25 +78,40 @@ class NamedPartitions:
         """Those of these folders, relative to the table, that lie in a named partition."""
         found = set(folders)
         for key, dtype in self.types.items():
-            wanted = self._wanted(key, dtype)
-            own = {f: name for f in found for name in f.split("/") if key in partition_of(name)}
+            if not (wanted := self._wanted(key, dtype)):
+                return set()
+            own = _names_by_folder(found, key)
             others = _candidates(set(own.values()) - wanted, key, dtype, wanted)
             wanted |= {name for name in others if _spelled(name, key, dtype) in wanted}
             found = {folder for folder, name in own.items() if name in wanted}
         return found
 
-    def check_types(self, stored: Mapping[str, pl.DataType], folders: Collection[str]) -> None:
-        """Refuses a write that would replace other folders if its keys had the types of the table's."""
+    def check_types(self, stored: Types, folders: Collection[str], types_in: Callable[[str], Types]) -> None:
+        """Refuses a call that may leave a folder which a reader takes for a named partition, or the reverse.
+
+        `stored` is from one file. `types_in` gives those that a folder's own writer meant.
+        """
         for key, dtype in self.types.items():
-            if _are_alike(old := stored.get(key, dtype), dtype):
-                continue
-            own = NamedPartitions({key: self.names[key]}, {key: dtype})
-            theirs = NamedPartitions({key: tuple(own._wanted(key, old))}, {key: old})
-            if len(theirs.names[key]) < len(self.names[key]) or theirs.among(folders) != own.among(folders):
-                raise PlanError(
-                    f"write_parquet: the types of the keys differ: {key!r} is {old} in the table, and "
-                    f"{dtype} here. Nothing was written. Give the rows and partitions= the table's type."
-                )
+            own, old = self._only(key, dtype).among(folders), stored.get(key, dtype)
+            if not _are_alike(old, dtype):
+                theirs = self._only(key, old)
+                if len(theirs.names[key]) < len(self.names[key]) or theirs.among(folders) != own:
+                    raise _other_type(key, f"is {old} in the table", dtype)
+            names = _names_by_folder(folders, key)
+            if not is_text(dtype):
+                finished = sorted(name for name in set(names.values()) if not is_leftover(name))
+                parses = key_values(finished, key, pl.Int128() if dtype.is_integer() else dtype)[1]
+                is_unclear = dtype.is_temporal() and unclear_date(finished, key)
+                for name in finished if is_unclear else compress(finished, ~parses):
+                    raise _other_type(key, f"has the folder {name}", dtype)
+            # Any name is a text, so that shows nothing.
+            alike = {e for kind in _KINDS if is_text(dtype) for e in self._only(key, kind).among(names)} - own
+            for name, folder in {names[each]: each for each in sorted(alike)}.items():
+                if self._only(key, old := types_in(folder).get(key, dtype)).among([name]):
+                    raise _other_type(key, f"is {old} in {name}", dtype)
+
+    def _only(self, key: str, dtype: pl.DataType) -> "NamedPartitions":
+        return NamedPartitions({key: tuple(self._wanted(key, dtype))}, {key: dtype})
 
     def check_rows(self, rows: pl.DataFrame, folder: str) -> None:
         for key in (key for key in self.names if key in rows.columns):
@@ -119,6 +146,24 @@ def last_partitions(path: str) -> list[str]:
     """The `key=value` names with which the path ends."""
     above, _, name = path.rpartition("/")
     return [*last_partitions(above), name] if above and is_partition(name) else []
+
+
+def _names_by_folder(folders: Iterable[str], key: str) -> dict[str, str]:
+    """The part of each that names the key, unless that lies in a folder which readers leave out."""
+
+    def is_read(name: str) -> bool:
+        return is_partition(name) or not is_leftover(name)
+
+    return {
+        f: name for f in folders for name in takewhile(is_read, f.split("/")) if key in partition_of(name)
+    }
+
+
+def _other_type(key: str, theirs: str, dtype: pl.DataType) -> PlanError:
+    return PlanError(
+        f"the types of the keys differ: {key!r} {theirs}, and is {dtype} here. Nothing was changed. Give the "
+        "rows and partitions= the table's type, or write the whole table anew."
+    )
 
 
 def _are_alike(one: pl.DataType, other: pl.DataType) -> bool:

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from functools import partial
 from numbers import Real
 from typing import Any, get_args
-from weakref import WeakKeyDictionary
 
 from drumline.data.kept.source import KeptSource
 from drumline.data.kept.writing import write
@@ -16,9 +15,18 @@ from drumline.data.logical.plan import Plan, Scan, sources_of, walk
 from drumline.data.logical.regrouping import pending_groupings
 from drumline.data.materializing import new_prefix
 from drumline.data.planner.query import run_query
+from drumline.data.seen import Seen, advice
 from drumline.data.stored_plans import StoredPlan, versions_of
 from drumline.errors import InputError, PlanError
-from drumline.protocol.kept_messages import Exists, KeepOrder, KeepRows, ListKept, OpenKept, refusal
+from drumline.protocol.kept_messages import (
+    Exists,
+    KeepOrder,
+    KeepRows,
+    ListKept,
+    OpenKept,
+    refusal,
+    writer_of,
+)
 from drumline.protocol.types import Artifact
 from drumline.rpc.frames import R, Request
 from drumline.runtime.code import stored
@@ -33,7 +41,7 @@ from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
 
-_seen = WeakKeyDictionary[Session, dict[str, str]]()  # By name, the version that `dl.kept` last gave.
+_seen = partial(Seen, "kept")
 
 
 def kept(name: str) -> Plan:
@@ -44,9 +52,11 @@ def kept(name: str) -> Plan:
             "in the program, and give that dataset to the task, actor, gang or function."
         )
     _check_folder(name := str(name), will_keep=False, session=(session := current_session()))
-    seen = _seen.setdefault(session, {})
-    seen.setdefault(name, "")  # That there are none is also something to build on.
-    seen[name] = (artifact := _ask(OpenKept(session.caller, name))).owner
+    try:
+        artifact = _ask(OpenKept(session.caller, name))
+    except InputError:
+        _seen(name).read(None)  # That there are none is also something to build on.
+        raise
     return _rows(name, artifact)
 
 
@@ -69,7 +79,7 @@ def keep(plan: Plan, name: str, days: object, exists: Exists, dataset: Callable[
         return calls.append(KeepCall({"data": StoredPlan(plan)}, order, prefix, dataset))
     effects.begin("keep")
     deed = Deed.begin(**_fields(order))
-    artifact = _ask(KeepRows(current_session().caller, order)) or _make(order, plan)
+    artifact = _keep(order, lambda: (plan, ""))
     deed.add("written")
     return dataset(_rows(order.name, artifact))
 
@@ -89,12 +99,13 @@ class KeepCall:
     def make(self, deed: Deed, siblings: Siblings) -> Any:
         if deed.ending:
             return stored.load_value(job_log().body(deed.ending))
-        if not (artifact := _ask(KeepRows(current_session().caller, self.order))):
-            plan = self.inputs["data"].revived()
-            artifact = _make(self.order, plan, f"{self.prefix}{versions_of(plan)}-")
-        rows = self.dataset(_rows(self.order.name, artifact))
+        rows = self.dataset(_rows(self.order.name, _keep(self.order, self._revived)))
         deed.add("written", stored.store_value(rows, "the kept rows' plan") if deed.entry else b"")
         return rows
+
+    def _revived(self) -> tuple[Plan, str]:
+        plan = self.inputs["data"].revived()
+        return plan, f"{self.prefix}{versions_of(plan)}-"
 
 
 def is_made(deed: Deed) -> bool:
@@ -109,11 +120,15 @@ def _order(plan: Plan, name: str, days: float, exists: Exists) -> KeepOrder:
     if not named or exists == "reuse":
         return order()
     read = {each.artifact.owner for each in _kept_sources(plan) if each.name == name}
-    # No plan shows what went through `collect` or another name, so what the program has seen counts too.
-    now, session = named[0], current_session()
-    is_unseen = now.job != session.caller.job and _seen.get(session, {}).get(name, now.version) != now.version
-    if exists == "error" or is_unseen or (read and now.version not in read):
+    now, seen = named[0], _seen(name)
+    if exists == "error":
         raise InputError(refusal(order(), now.job))
+    is_own = now.job == current_session().caller.job or now.version in seen.own()
+    stale = [each.step for each in seen.reads() if each.version != now.version and not is_own]
+    if stale or (read and now.version not in read):
+        seen.refused()
+        remedy = advice(stale[0] if stale else "", is_stored=put_off.get() is not None)
+        raise InputError(refusal(order(), now.job, remedy))
     return order(now.version)
 
 
@@ -133,8 +148,19 @@ def _kept_sources(plan: Plan) -> list[KeptSource]:
     return [source for each in plans for source in sources_of(each) if isinstance(source, KeptSource)]
 
 
-def _make(order: KeepOrder, plan: Plan, prefix: str = "") -> Artifact:
-    return run_query(current_session(), pin(plan), partial(write, order), prefix)
+def _keep(order: KeepOrder, plan_and_prefix: Callable[[], tuple[Plan, str]]) -> Artifact:
+    session, seen = current_session(), _seen(order.name)
+    try:
+        if not (artifact := _ask(KeepRows(session.caller, order))):
+            plan, prefix = plan_and_prefix()
+            artifact = run_query(session, pin(plan), partial(write, order), prefix)
+    except InputError:
+        if order.exists == "replace":
+            seen.refused()
+        raise
+    if writer_of(artifact).job == session.caller.job or order.exists != "reuse":
+        seen.wrote(artifact.owner)
+    return artifact
 
 
 def _fields(order: KeepOrder) -> dict[str, Any]:
@@ -142,6 +168,7 @@ def _fields(order: KeepOrder) -> dict[str, Any]:
 
 
 def _rows(name: str, artifact: Artifact) -> Plan:
+    _seen(name).read(artifact.owner)
     return Scan((), KeptSource(name, artifact))
 
 

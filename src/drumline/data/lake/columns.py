@@ -33,8 +33,8 @@ def id_of(field: pa.Field) -> int | None:
 
 
 def types_of(schema: pa.Schema) -> pl.Schema:
-    types = pl.DataFrame(pa.Table.from_batches([], schema)).schema
-    return pl.Schema({name: _plain(dtype) for name, dtype in types.items()})
+    types = pl.DataFrame(pa.Table.from_batches([], schema)).dtypes  # It renames a column that has no name.
+    return pl.Schema(zip(schema.names, map(_plain, types), strict=True))
 
 
 def positions(columns: Sequence[Column], stored: Sequence[pa.Field]) -> Iterator[int | None]:

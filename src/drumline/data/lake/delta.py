@@ -42,9 +42,10 @@ _EXPORT = "Export it to Parquet with the engine that wrote it."
 
 class DeltaTable:
     operator, option = "read_delta", "version"
+    newest: int | None = None  # When a stated version was read.
 
     def __init__(self, path: str, version: int | None, storage_options: Mapping[str, Any]) -> None:
-        self.location = absolute(unquote(path) if path.startswith("file:") else path)
+        self.location = location_of(path)
         self.storage_options = storage_options
         self.opened: Any = self.use(version, lambda table: table)
         self.id, self.state = str(self.opened.metadata().id), str(self.opened.version())
@@ -98,6 +99,10 @@ class DeltaTable:
         if marks:
             raise InputError(f"{min(marks)}: it has a deletion vector, but is not among the table's files.")
         return entries
+
+
+def location_of(path: str) -> str:
+    return absolute(unquote(path) if path.startswith("file:") else path)
 
 
 def with_store(location: str, options: Mapping[str, Any], work: Callable[[dict[str, str] | None], T]) -> T:

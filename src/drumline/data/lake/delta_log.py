@@ -1,5 +1,6 @@
 """What a writer needs of one version of a Delta table: whether it may write, and the commit after it."""
 
+import json
 import os
 import re
 import time
@@ -16,6 +17,7 @@ from drumline.data.files.enclosing import Enclosing
 from drumline.data.lake.columns import types_of
 from drumline.data.lake.delta import DeltaTable, with_store
 from drumline.data.lake.delta_rows import NewFile, Shape, key_text
+from drumline.data.lake.delta_statistics import stated_by
 from drumline.data.lake.listing import library_errors
 from drumline.data.lake.snapshot import Entry, Snapshot, require
 from drumline.data.write.output_folder import Folder
@@ -89,7 +91,8 @@ class Version:
                 "honour. Nothing was written. Write another table, or use the engine that made this one."
             )
         keys = tuple(self._opened.metadata().partition_columns)
-        return Shape(types_of(fields), keys, tuple(field.name for field in fields if not field.nullable))
+        required = tuple(field.name for field in fields if not field.nullable)
+        return Shape(types_of(fields), keys, required, stated_by(self.settings))
 
     def _lacking(self, mode: str, fields: pa.Schema) -> list[str]:
         protocol, schema = self._opened.protocol(), self._opened.schema().to_json()
@@ -137,6 +140,13 @@ class Version:
 
     def log_file(self, number: int, kind: str = "json") -> str:
         return f"{self._folder.path}/_delta_log/{number:020}.{kind}"
+
+    def changes_no_row(self, number: int) -> bool:
+        """Whether that commit is known only to have rearranged files, as a compaction does."""
+        logged = self._folder.destination.read(self.log_file(number))
+        actions = (json.loads(line) for line in (logged or b"").splitlines() if line.strip())
+        files = (each.get("add") or each.get("remove") for each in actions)
+        return bool(logged) and not any(each.get("dataChange", True) for each in files if each)
 
     def sync(self, numbers: Iterable[int]) -> None:
         """The library leaves those commits, and their checkpoints, in the page cache."""

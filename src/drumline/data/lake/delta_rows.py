@@ -1,18 +1,18 @@
-"""From a dataset's rows to a Delta table's files: their types, their partitions and their statistics."""
+"""From a dataset's rows to a Delta table's files: their types and their partitions."""
 
-import json
 import os
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
-from datetime import date, datetime, timedelta
+from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any
 
 import msgspec
 import polars as pl
 
 from drumline.data.files.hive import NULL_FOLDER, folder_name
+from drumline.data.lake.delta_statistics import STATED_COLUMNS, Stated, statistics
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
 from drumline.data.operators.parquet import encode
@@ -24,7 +24,6 @@ _WIDER = {pl.UInt8: pl.Int16, pl.UInt16: pl.Int32, pl.UInt32: pl.Int64, pl.UInt6
 _TEXTS = pl.String, pl.Categorical, pl.Enum
 _KEY_TYPES = pl.String, pl.Boolean, pl.Date, pl.Datetime, pl.Int8, pl.Int16, pl.Int32, pl.Int64
 _TYPES = *_KEY_TYPES, pl.Float32, pl.Float64, pl.Decimal, pl.Binary
-_STATED_COLUMNS = _STATED_CHARACTERS = 32  # As other writers' defaults.
 
 
 class NewFile(msgspec.Struct, array_like=True):
@@ -39,7 +38,7 @@ def table_type(name: str, dtype: Any) -> Any:
     if isinstance(dtype, pl.List | pl.Array):
         return pl.List(table_type(name, dtype.inner))
     if isinstance(dtype, pl.Struct) and dtype.fields:
-        return pl.Struct({field.name: table_type(name, field.dtype) for field in dtype.fields})
+        return pl.Struct({each.name: table_type(name, each.dtype) for each in dtype.fields})
     if isinstance(dtype, pl.Map):
         return pl.Map(table_type(name, dtype.key), table_type(name, dtype.value))
     if isinstance(dtype, pl.Datetime):
@@ -74,6 +73,7 @@ class Shape:
     schema: pl.Schema
     keys: tuple[str, ...]  # Of its partitions.
     required: tuple[str, ...] = ()  # They take no nulls.
+    stated: Stated = field(default=STATED_COLUMNS, compare=False)
 
     def __post_init__(self) -> None:
         if len({name.lower() for name in self.schema}) < len(self.schema):
@@ -105,7 +105,7 @@ class Shape:
         self.check(frame.schema)
         if nulls := [name for name in self.required if frame[name].has_nulls()]:
             raise PlanError(f"write_delta: {nulls[0]!r} has a null, which the table forbids.")
-        return pl.DataFrame([_cast(frame[name], dtype) for name, dtype in self.schema.items()])
+        return pl.DataFrame({name: _cast(frame[name], dtype) for name, dtype in self.schema.items()})
 
 
 def _cast(column: pl.Series, dtype: Any) -> pl.Series:
@@ -160,7 +160,7 @@ class WriteDelta:
                     raise Error(
                         f"write_delta: every node must be able to write {self.table}: {error}"
                     ) from None
-                file = NewFile(path, len(data), texts, _statistics(frame))
+                file = NewFile(path, len(data), texts, statistics(frame, self.shape.stated))
                 context.note(frame.height, msgspec.msgpack.encode(file))
 
     def _partition_of(self, frame: pl.DataFrame) -> dict[str, str | None]:
@@ -176,36 +176,3 @@ class WriteDelta:
                 "partition. Replace it with null or another text."
             )
         return {key: key_text(value) for key, value in values.items()}
-
-
-def _statistics(frame: pl.DataFrame) -> str:
-    """Readers skip files by these, so a bound that they could misread is left out."""
-    flat = [column for column in frame.get_columns()[:_STATED_COLUMNS] if not column.dtype.is_nested()]
-    bounds = {column.name: ends for column in flat if (ends := _bounds(column))}
-    stated = {
-        "numRecords": frame.height,
-        "minValues": {name: ends[0] for name, ends in bounds.items()},
-        "maxValues": {name: ends[1] for name, ends in bounds.items()},
-        "nullCount": {column.name: column.null_count() for column in flat},
-    }
-    return json.dumps(stated, separators=(",", ":"))
-
-
-def _bounds(column: pl.Series) -> Sequence[Any] | None:
-    if column.null_count() == len(column):
-        return None
-    if column.dtype.is_integer():
-        return column.min(), column.max()
-    if column.dtype == pl.String:
-        ends = str(column.min()), str(column.max())
-        return ends if max(map(len, ends)) <= _STATED_CHARACTERS else None
-    if column.dtype in (pl.Date, pl.Datetime):
-        times = pl.DataFrame({"at": column}).select(pl.col("at").min().append(pl.col("at").max()))["at"]
-        if not times.dt.year().is_between(1000, 9998).fill_null(False).all():
-            return None
-        low, high = times
-        if type(low) is date:
-            return str(low), str(high)
-        rounded = low, high + timedelta(microseconds=999)  # The log has only milliseconds.
-        return [each.isoformat("T", "milliseconds").replace("+00:00", "Z") for each in rounded]
-    return None

@@ -12,6 +12,7 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import msgspec
@@ -22,20 +23,21 @@ from drumline.data.files.hive import partition_values
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
 from drumline.data.lake.delta_log import FILES, Version, check_removable
 from drumline.data.lake.delta_merge import Merge
+from drumline.data.lake.delta_reads import SeenTable
 from drumline.data.lake.delta_rows import NewFile, Shape, WriteDelta, is_among, table_type
-from drumline.data.lake.listing import listing_of
 from drumline.data.lake.snapshot import Entry
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan
 from drumline.data.materializing import new_prefix
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query
-from drumline.data.stored_plans import StoredPlan, listings_of, versions_of
+from drumline.data.seen import Read, advice
+from drumline.data.stored_plans import StoredPlan, versions_of
 from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
 from drumline.data.write.publish import confirm, with_few_keys
 from drumline.data.write.staging import folders_of, for_each
-from drumline.errors import Error, PlanError, ResumeError
+from drumline.errors import DataLostError, Error, InputError, PlanError, ResumeError
 from drumline.runtime.code.serialization import dumps
 from drumline.runtime.replay import effects
 from drumline.runtime.replay.deeds import Deed, Siblings, put_off
@@ -60,6 +62,9 @@ class Target(NamedTuple):
 
     def version(self, number: int | None = None) -> Version:
         return Version(self.folder(), self.options, number)
+
+    def seen(self) -> SeenTable:
+        return SeenTable(self.name, self.options)
 
 
 @delaying_exit()
@@ -92,6 +97,7 @@ class DeltaCall:
     files: str  # Their folder. A later write's sorts later, so the rows' order never depends on a tag.
     tag: str
     prefix: str
+    read: Read | None = None  # The oldest version on which its rows may rest. Release 0.8.0 stored none.
 
     @classmethod
     def of(cls, plan: Plan, target: Target, inputs: dict[str, StoredPlan]) -> "DeltaCall":
@@ -108,7 +114,8 @@ class DeltaCall:
         tag, named = secrets.token_hex(8), _named(target.partitions, shape)
         lasting = target._replace(name=folder.url, keys=shape.keys, partitions=None)
         files, prefix = f"{FILES}{newest.number + 1:010}-{tag}", new_prefix(current_session())
-        return cls(inputs, lasting, named, newest.id, _base_of(plan, target, newest), files, tag, prefix)
+        base, read = _bases_of(plan, lasting, newest)
+        return cls(inputs, lasting, named, newest.id, base, files, tag, prefix, read)
 
     def fields(self) -> dict[str, Any]:
         name, own = self.target.name, {"tag": self.tag, "kept": [self.prefix], "is_delta": True}
@@ -128,13 +135,18 @@ class DeltaCall:
             attempt.make(plan, f"{self.prefix}{versions_of(plan)}-")
 
 
-def _base_of(plan: Plan, target: Target, newest: Version) -> int:
-    """Rows that were read from the table stand for it as it was then, unless that version was chosen."""
-    if target.mode == "append" or not newest.table:
-        return newest.number
-    listings = filter(None, (listing_of(source) for _, source, _ in listings_of(pin(plan))))
-    read = [int(each.state) for each in listings if each.table.id == newest.id and not each.is_stated]
-    return min([newest.number, *read])
+def _bases_of(plan: Plan, target: Target, newest: Version) -> tuple[int, Read]:
+    """The version after which any commit conflicts, and the one after which another job's does.
+
+    Rows that the plan reads from the table stand for it as it was then, unless that version was chosen.
+    """
+    if target.mode not in ("overwrite", "merge") or not newest.table:
+        return newest.number, Read(newest.number, "")
+    listings = (seen := target.seen()).behind(plan, newest.id)
+    base = min([newest.number, *(int(each.state) for each in listings if not each.is_stated)])
+    stated = (getattr(each.table, "newest", None) for each in listings)
+    reads = [*seen.reads(newest.id), *(Read(each, "") for each in (base, *stated) if each is not None)]
+    return base, min(reads, key=lambda each: each.version)
 
 
 def _shape(plan: Plan, target: Target, version: Version) -> Shape:
@@ -219,13 +231,10 @@ class _Attempt:
         shape = _shape(plan, target, self.newest)
         if target.mode == "merge":
             self._merge, prefix = Merge(plan, shape, target.on), ""
-        is_newest = target.mode == "append" or self.newest.number == call.base
-        base = self.newest if is_newest else target.version(call.base)
-        if self._merge and base.table and base.shape(target.mode) != shape:
-            raise self._conflict("has got other columns or partitions")
-        check_removable(old := self._replaced(base))
-        self._check_may_follow(shape, old)
-        self._stage(self._merge.rewritten(base, old) if self._merge else plan, shape, prefix)
+        if target.mode != "append":
+            self._check_has_seen()
+        check_removable(old := self._replaced(self.newest))
+        self._stage(self._merge.rewritten(self.newest, old) if self._merge else plan, shape, prefix)
         self.newest, pause_s = target.version(), 0.05
         while (maker := self.newest.maker_of(call.tag)) is None:
             self._check_may_follow(shape, old)
@@ -241,6 +250,30 @@ class _Attempt:
             return self._merge.holders(version)
         return [each for each in version.snapshot.entries if is_among(each.partition, self._call.named)]
 
+    def _check_has_seen(self) -> None:
+        """Since the job's read, only its own commits and compactions may have touched these rows."""
+        call, last = self._call, self.newest.number
+        if (first := call.read.version if call.read else call.base) >= last:
+            return
+        own = {each for each in self._target.seen().own(self.newest.id) if first < each <= call.base}
+        if self._change(first, own):
+            harmless = own | set(filter(self.newest.changes_no_row, range(first + 1, last + 1)))
+            if change := self._change(first, harmless):
+                raise self._conflict(change)
+
+    def _change(self, first: int, harmless: set[int]) -> str:
+        """What the other commits after that version have done to the files that this write replaces."""
+        for start, stop in pairwise([first, *sorted(harmless), self.newest.number + 1]):
+            if start == stop - 1:
+                continue
+            try:
+                before, after = (self._replaced(self._target.version(each)) for each in (start, stop - 1))
+            except (InputError, DataLostError, PlanError, KeyError) as error:
+                return f"has changed, and can no longer be compared with version {start} ({error}),"
+            if change := _difference(before, after):
+                return change
+        return ""
+
     def _check_is_same_table(self) -> None:
         if self._call.table_id not in ("", self.newest.id):
             raise self._conflict("has been deleted or made anew")
@@ -250,16 +283,15 @@ class _Attempt:
         self._check_is_same_table()
         if self.newest.table and self.newest.shape(self._target.mode) != shape:
             raise self._conflict("has got other columns or partitions")
-        before, after = ({(e.path, e.deleted) for e in each} for each in (old, self._replaced(self.newest)))
-        if before != after:
-            raise self._conflict(f"has changed, as {min(before ^ after)[0]} shows,")
+        if change := _difference(old, self._replaced(self.newest)):
+            raise self._conflict(change)
 
     def _conflict(self, what: str) -> Error:
-        is_stored = bool(self._call.inputs)
-        advice = "To read it anew, --redo its step" if is_stored else "Read it again, and repeat the write"
+        is_stored, read = bool(self._call.inputs), self._call.read
+        self._target.seen().refused()
         return (ResumeError if is_stored else Error)(
             f"write_delta: {self._target.name} {what} since it was read for this write, which would undo "
-            f"that change. Nothing was written. {advice}"
+            f"that change. Nothing was written. {advice(read.step if read else '', is_stored)}"
         )
 
     def _stage(self, plan: Plan, shape: Shape, prefix: str) -> None:
@@ -326,9 +358,12 @@ class _Attempt:
 
     def _finish(self, maker: int) -> None:
         """No other attempt can commit now, so their files go, with those of tasks that ran twice."""
-        table, offered = self._folder.path, [each.fields["number"] for each in self._deed.find("committing")]
+        table, offers = self._folder.path, [each.fields for each in self._deed.find("committing")]
         with self._folder.naming_errors():
-            self.newest.sync({*offered, *self._offered, self.newest.number})
+            self.newest.sync({*(each["number"] for each in offers), *self._offered, self.newest.number})
+        numbers = self._offered if maker == self._id else [e["number"] for e in offers if e["maker"] == maker]
+        for number in numbers[-1:]:
+            self._target.seen().wrote(self.newest.id, number)
         with contextlib.suppress(OSError):
             for each in self._files.entries(self._all_attempts):
                 if each.is_folder and os.path.basename(each.path.rstrip("/")) != str(maker):
@@ -337,6 +372,11 @@ class _Attempt:
                 for_each(self._files.delete, self._sizes.keys() - {f"{table}/{e.path}" for e in self._new})
                 self._files.delete_empty_folders(self._all_attempts)
         self._deed.add("written")
+
+
+def _difference(before: Sequence[Entry], after: Sequence[Entry]) -> str:
+    changed = {(e.path, e.deleted) for e in before} ^ {(e.path, e.deleted) for e in after}
+    return f"has changed, as {min(changed)[0]} shows," if changed else ""
 
 
 def _open_offers(deed: Deed) -> list[Mapping[str, Any]]:

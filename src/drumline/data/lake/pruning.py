@@ -22,7 +22,7 @@ def may_pass(snapshot: Snapshot, predicate: pl.Expr) -> NDArray[np.bool_]:
         names = set(test.meta.root_names())
         # Files from before a change of partitions have other keys.
         known = [at for at, entry in enumerate(entries) if names <= entry.partition.keys()]
-        values = [pl.Series(n, [entries[at].partition[n] for at in known]).cast(schema[n]) for n in names]
+        values = {n: pl.Series([entries[at].partition[n] for at in known]).cast(schema[n]) for n in names}
         wanted[known] &= _verdicts(pl.DataFrame(values), test.fill_null(False))
     for test in all_of(predicate, schema):
         for name, operator, bound in comparisons(test):

@@ -194,7 +194,7 @@ def has_function(expression: pl.Expr) -> bool:
 
 def spelled_out(rows: pl.LazyFrame) -> pl.LazyFrame:
     """Polars keeps a constant column as one value, and would call a function on that once for each frame."""
-    return rows.map_batches(lambda frame: pl.DataFrame(frame.get_columns()), predicate_pushdown=False)
+    return rows.map_batches(lambda frame: pl.DataFrame(frame.to_dict()), predicate_pushdown=False)
 
 
 def with_operands(node: Tree, change: Callable[[Tree], Tree]) -> Tree:

@@ -3,7 +3,7 @@
 import enum
 from typing import Any
 
-# By class. Each follows from the reader's stated options or from its files, which count already.
+# By class. Each follows from the reader's options or its files, which count already, or decides no row.
 _OF_SOURCES = (
     "_conflicts",
     "_disputing",
@@ -21,6 +21,7 @@ _ADDED = {
     "FixedFiles": _OF_SOURCES,
     "Listing": ("_large", "_earlier"),
     "TableListing": ("_large", "_earlier"),
+    "DeltaTable": ("newest",),
     "HeaderOptions": ("wanted",),
     "ColumnRules": ("is_by_name",),
     "CsvColumnRules": ("is_by_name",),

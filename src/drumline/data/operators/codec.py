@@ -184,9 +184,14 @@ def size_of(frame: pl.DataFrame) -> int:
     return max(int(frame.estimated_size()) + 16 * texts * frame.height, frame.height)
 
 
+def side_by_side(columns: Iterable[pl.Series]) -> pl.DataFrame:
+    """A frame that is made from a list renames a column that has no name."""
+    return pl.DataFrame({each.name: each for each in columns})
+
+
 def gathered(columns: Iterable[pl.Series], rows: pl.Series) -> pl.DataFrame:
-    """`gather` would plan a query for each column, and a frame made from a list renames an empty one."""
-    return pl.DataFrame({each.name: each[rows] for each in columns})
+    """`gather` would plan a query for each column."""
+    return side_by_side(each[rows] for each in columns)
 
 
 def slices(frame: pl.DataFrame, limit_bytes: int) -> Iterator[pl.DataFrame]:
@@ -303,4 +308,4 @@ def refined(frame: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
 def conform(frame: pl.DataFrame, schema: pl.Schema) -> pl.DataFrame:
     if frame.columns == schema.names() and frame.dtypes == schema.dtypes():
         return frame
-    return pl.DataFrame([frame[name].cast(dtype) for name, dtype in schema.items()])
+    return side_by_side(frame[name].cast(dtype) for name, dtype in schema.items())

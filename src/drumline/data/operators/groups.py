@@ -97,7 +97,7 @@ class Accumulate:
 def _merged(batch: list[pl.DataFrame]) -> pl.DataFrame:
     """Empties the list by columns, so that each takes the memory that the last one's parts have left."""
     columns = list(zip(*(frame.get_columns() for frame in handed_over(batch)), strict=True))
-    return pl.DataFrame([pl.concat(parts, rechunk=True) for parts in handed_over(columns)])
+    return codec.side_by_side(pl.concat(parts, rechunk=True) for parts in handed_over(columns))
 
 
 def note_shrinking(merge: Accumulate, context: Context, frames: Frames) -> None:

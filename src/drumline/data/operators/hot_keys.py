@@ -141,7 +141,7 @@ class HotKey:
                     }
                     result = self._of(partials(at).with_columns(**statistics), halves.merge)
                 columns += codec.detached(result).get_columns()[len(keys) :]
-        return pl.DataFrame(columns)
+        return codec.side_by_side(columns)
 
     def _with_ranks(self, expressions: Sequence[pl.Expr], ranks: dict[str, Rank]) -> pl.DataFrame:
         share = self.share

@@ -42,7 +42,11 @@ def drop_partitions(
         )
     if not is_missing:
         with folder.naming_errors():
-            folder.named = NamedPartitions.listed("drop_partitions", partitions, folder.stored_types())
+            # A guess must not turn the text "007" into the folder `id=7`.
+            dated = {key: dtype for key, dtype in folder.guessed_types().items() if dtype.is_temporal()}
+            folder.named = NamedPartitions.listed(
+                "drop_partitions", partitions, dated | folder.stored_types()
+            )
         keys = {key for path in files for key in partition_of(os.path.dirname(path[len(folder.path) :]))}
         if files and (unknown := folder.named.names.keys() - keys):
             raise PlanError(

@@ -10,7 +10,7 @@ import polars as pl
 import xxhash
 
 from drumline.data.files.enclosing import Enclosing, table_with_log, upwards
-from drumline.data.files.hive import partition_of, same_partitions
+from drumline.data.files.hive import partition_of, partition_schema, same_partitions, unclear_date
 from drumline.data.files.named_partitions import NamedPartitions, example_of
 from drumline.data.files.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
 from drumline.data.files.slips import slip_at
@@ -201,10 +201,20 @@ class Folder:
         files = [entry for entry in _parquet_files(self.before) if entry.size and self._is_read(entry)]
         return column_types(self.destination, max(files)) if files else {}
 
+    def guessed_types(self) -> dict[str, pl.DataType]:
+        """Those that a reader gives to the keys of the folders which other libraries have filled."""
+        others = (path for path in self.files_that_are_read() if not (written_by(path) or marked_by(path)))
+        folders = {os.path.dirname(path[len(self.path) + 1 :]) for path in others}
+        return {k: e for k, e in partition_schema(folders, None).items() if not unclear_date(folders, k)}
+
     def _replaced_in_named(self, partitions: NamedPartitions) -> list[Entry]:
-        folders = {os.path.dirname(entry.path) for entry in self.before}
-        partitions.check_types(self.stored_types(), [each[len(self.path) + 1 :] for each in folders])
-        named = self.within_named(folders)
+        files = (entry for entry in _parquet_files(self.before) if self._is_read(entry))
+        by_folder = {os.path.dirname(entry.path[len(self.path) + 1 :]): entry for entry in files}
+        guessed = functools.cache(self.guessed_types)
+        partitions.check_types(
+            self.stored_types(), by_folder, lambda e: guessed() | column_types(self.destination, by_folder[e])
+        )
+        named = self.within_named(os.path.dirname(entry.path) for entry in self.before)
         inside = [entry for entry in self.before if os.path.dirname(entry.path) in named]
         self._refuse_rows_that_stay([*inside, *filter(self.destination.is_link_to_folder, self.before)])
         old, keys = _parquet_files(inside), self.partition_by

@@ -3,7 +3,6 @@
 Nothing here changes how a file is read. A doubt is raised only about an option that the user left alone.
 """
 
-import math
 import re
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
@@ -13,13 +12,12 @@ import polars as pl
 from drumline.data.formats.csv.layout import Layout, is_number, is_sparse
 from drumline.data.formats.csv.notation import TWO_WAYS, Notation
 from drumline.data.formats.csv.syntax import SEPARATORS, CsvSyntax
-from drumline.data.formats.csv.values import Example, Kind, parse, type_of
+from drumline.data.formats.csv.values import Example, Kind, type_of
 from drumline.data.formats.drift import folded
 from drumline.data.formats.numbers import DAY_OR_MONTH, unnamed
 from drumline.data.formats.text import another_type
 
 _TITLE = "If there is a title above the header, pass skip_rows= with the number of lines to skip."
-_TOTAL = re.compile(r"(?i)(grand )?(totals?|sum):?")
 NO_LINE_END = (
     "the file has no line end after this line, though the files beside it have one, so it may have been cut "
     "short. If it is whole, pass last_line_end='optional'."
@@ -181,29 +179,6 @@ def on_first_row(
         f"this row has words in the columns {worded[:6]}, above numbers. If it holds units or more of the "
         f"header, pass skip_rows_after_header=1. If it is the header, pass skip_rows=1. {_AS_TEXT}"
     )
-
-
-def may_end_with_total(data: bytes, syntax: CsvSyntax) -> bool:
-    return bool(
-        _TOTAL.search(
-            data.rstrip(b"\r\n " + syntax.separator).rpartition(syntax.eol)[2].decode(errors="replace")
-        )
-    )
-
-
-def on_last_row(texts: pl.DataFrame, notation: Notation, stated: Collection[str]) -> str | None:
-    """A row that is labelled as a total and holds the sum of a column. A firm called Total does not."""
-    label = texts.item(-1, 0) or ""
-    if f"type of {folded(texts.columns[0])}" in stated or not _TOTAL.fullmatch(label):
-        return None
-    for column in texts.get_columns()[1:]:
-        numbers = parse(column, pl.Float64, notation)[0]
-        if numbers[-1] and math.isclose(numbers[:-1].sum(), numbers[-1], rel_tol=1e-3):
-            return (
-                f"{label!r} begins a row that holds the sum of {column.name!r}. Leave it out with "
-                f"comment_prefix={label!r}. To keep it, pass total_rows='keep'."
-            )
-    return None
 
 
 def on_kinds(

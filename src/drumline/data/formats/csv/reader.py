@@ -20,6 +20,7 @@ from drumline.data.formats.csv import advice as advice
 from drumline.data.formats.csv import empty_rows as csv_empty_rows
 from drumline.data.formats.csv import plain as csv_plain
 from drumline.data.formats.csv import repeats as csv_repeats
+from drumline.data.formats.csv import totals as csv_totals
 from drumline.data.formats.csv import values as values
 from drumline.data.formats.csv.empty_rows import EmptyRows
 from drumline.data.formats.csv.header import HeaderOptions
@@ -127,29 +128,9 @@ class CsvFormat:
         ends: list[bool | None] = []
         with ThreadPoolExecutor(SAMPLING_THREADS) as pool:
             notation = DatasetNotation.of([each for each in pool.map(evidence, files) if each])
-            is_usual = ends.count(True) > max(ends.count(False), 1)
-            needs = is_usual if self.needs_line_end is None else self.needs_line_end
-            suited = replace(self, header=replace(self.header, notation=notation), needs_line_end=needs)
-            if declared and not self.keeps_totals:
-                list(pool.map(partial(suited._check_totals, storage, declared), files))
-        return suited
-
-    def _check_totals(self, storage: Storage, declared: Collection[str], file: File) -> None:
-        """A schema says nothing of a row of totals, so the end of a small file is looked at all the same."""
-        if file.size > SMALL_FILE_BYTES:
-            return
-        with self.decoder.open(storage, file) as text:
-            try:
-                layout = self._layout(text, declared)[1]
-                data = text.ahead(layout.syntax, SMALL_FILE_BYTES)
-                if not (layout.names and advice.may_end_with_total(data, layout.syntax)):
-                    return
-                rows = self._sample_rows(data, layout)
-                texts = self._texts(rows, layout, layout.names) if rows.data else None
-            except RecordError:  # The read reports it.
-                return
-            if texts is not None and (doubt := advice.on_last_row(texts, layout.notation, ())):
-                raise RecordError(text.offset + int(rows.starts[-1]), doubt)
+        is_usual = ends.count(True) > max(ends.count(False), 1)
+        needs = is_usual if self.needs_line_end is None else self.needs_line_end
+        return replace(self, header=replace(self.header, notation=notation), needs_line_end=needs)
 
     def keys_of(self, storage: Storage, files: Sequence[File]) -> tuple[set[str], set[str]]:
         return set(), set()
@@ -216,9 +197,6 @@ class CsvFormat:
         found = values.survey(texts, layout.notation)
         if self.sampled_rows != 0 and is_first and texts.height > 2:
             self._check_first_row(texts, found, layout, int(rows.starts[0]))
-        seeks_totals = self.sampled_rows != 0 and not self.keeps_totals
-        if seeks_totals and (doubt := advice.on_last_row(texts, layout.notation, self.stated)):
-            raise RecordError(int(rows.starts[-1]), doubt)
         for name in self._with_doubtful_points(found, layout):
             if point := advice.on_points(texts[name], needs_zero=layout.syntax.separator != b";"):
                 raise RecordError(int(rows.starts[point[0]]), point[1])
@@ -301,7 +279,9 @@ class CsvFormat:
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
             stop = text.enter(portion, None if syntax.comment else boundary)
-            for start, data in text.chunks(syntax, stop):
+            chunks = text.chunks(syntax, stop)
+            chunks = chunks if self.keeps_totals else csv_totals.checked(chunks, text, syntax, stop)
+            for start, data in chunks:
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
                 if (
