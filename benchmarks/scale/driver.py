@@ -96,6 +96,9 @@ class Cluster:
     def delete(self, *_) -> None:
         pass
 
+    async def ask(self, *_) -> None:
+        """The nodes' room stays unmeasured."""
+
     async def call(self, node: str, request) -> np.ndarray:
         """Only `SumBuckets` needs an answer."""
         keys, count = getattr(request, "keys", ()), getattr(request, "count", 1)
@@ -128,7 +131,7 @@ class Cluster:
         )
         return SimpleNamespace(remote=lambda _: actor)
 
-    async def _run(self, node: str, pickled: bytes) -> tuple[list[Output], bool]:
+    async def _run(self, node: str, pickled: bytes) -> tuple[list[Output], bool, int]:
         began, outputs, seconds = time.process_time(), [], 0.0
         for task in pickle.loads(pickled)[0]:
             stage, flow = self.inputs[task.group]
@@ -145,7 +148,7 @@ class Cluster:
         await self.clock.sleep(seconds)
         figures["floor_s"] += seconds / self._size
         figures["until_s"], figures["driver_s"] = self.clock.monotonic(), self.clock.busy_s()
-        return pickle.loads(reply), False
+        return pickle.loads(reply), False, 0
 
 
 def kinds_of_stages(data: Path) -> dict:

@@ -5,12 +5,31 @@ import itertools
 from drumline.data.operators.work import Output, Part
 from drumline.data.scheduler import effects
 from drumline.data.scheduler import scheduler as decisions
+from drumline.data.scheduler.holdings import is_missing
+from drumline.data.scheduler.ready_queue import blockers_of
 from drumline.data.scheduler.stage import Needs, Stage
 from tests.simulation.world import World, require
 
 NODES, SLOTS, WIDTH = 3, 2, 6
 TICK_S, FAULTS_UNTIL_S, LONG_ENOUGH_S = 0.1, 2.0, 60.0
 OUTPUT = Output((Part(1, 8, "digest", b""),))
+
+
+def check_queue(scheduler):
+    """Events mend the queue or void it by hand. One that forgot to would leave a query hanging."""
+    if (kept := scheduler._queue) is None or scheduler._is_queue_behind or kept.outgrown:
+        return
+    ready = {entry.task for entry in kept._ready if not entry.taken} | set(kept.retries)
+    wrong = [
+        each for each in ready if not is_missing(each) or each in scheduler._attempts or blockers_of(each)
+    ]
+    require(not wrong, "kept queue", f"{[(stage.name, task) for stage, task in wrong]} are not ready")
+    exposed, fresh = scheduler._exposed, scheduler._new_queue()
+    scheduler._exposed, fresh._ahead = exposed, []
+    fresh.fill()
+    due = {entry.task for entry in fresh._ready} | set(fresh.retries)
+    is_alike = bool(ready) >= bool(due) if kept._cursors else ready >= due
+    require(is_alike, "kept queue", f"it lacks {[(stage.name, task) for stage, task in due - ready]}")
 
 
 class Engine:
@@ -66,6 +85,7 @@ class Engine:
                     self.held[node].discard((stage, task))
                 case effects.Failed(_, error):
                     require(False, "engine failure", repr(error))
+        check_queue(self.scheduler)
         if len(self.node_of) < self.scheduler.executors_wanted:
             self.node_of[name := f"e{next(self.names)}"] = self.random.choice(list(self.held))
             self.scheduler.executor_started(name, self.node_of[name], self.world.now)

@@ -18,6 +18,7 @@ from drumline.data.scheduler import detours, effects, ready_queue, stashes, stra
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Buckets, Needs, Site, Span, Stage
 from drumline.runtime.nodes.health import NodeHealth
+from tests.simulation.engine import check_queue
 from tests.simulation.world import World, require
 
 OUTPUT = Output((Part(1, 8, "same", b""),))
@@ -134,6 +135,7 @@ class Night:
             self.node_of[name := f"e{next(self.names)}"] = node
             self.scheduler.executor_started(name, node, self.world.now)
         self.decide()
+        check_queue(self.scheduler)
         stashed = (
             stage.needs[task].buckets.size * len(maps) / len(stage.needs[task].spans[0].tasks)
             for stage, task in self.scheduler.stashes.on()

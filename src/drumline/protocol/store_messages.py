@@ -119,8 +119,14 @@ class CopyObjects(Request[int], id=616):
     is_paced: bool = False  # There is no hurry, and a gang's steps come first.
 
 
-class SpareRoom(Request[tuple[int, int]], id=636):
-    """The bytes that the arena and the disk could take of rows that a job can do without."""
+class NodeRoom(Struct, frozen=True, array_like=True):
+    free: int  # All the bytes that the arena and the disk could still take.
+    spare_arena: int  # Of those, what they would give to rows that a job can do without.
+    spare_disk: int
+
+
+class MeasureRoom(Request[NodeRoom], id=636):
+    pass
 
 
 class LostSource(Request[bool], id=618):

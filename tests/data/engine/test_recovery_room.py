@@ -6,9 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from drumline.data.scheduler import full_nodes
+from drumline.data.scheduler import room_watch
 from drumline.data.scheduler.spent import SpentInputs
 from drumline.data.scheduler.stage import Needs, Site, Span
+from drumline.protocol.store_messages import NodeRoom
 from tests.data.engine.test_scheduler import World
 
 NODES, SCANS, BUCKETS, SHARES = 8, 800, 64, 8
@@ -58,7 +59,7 @@ class Night(World):
 
 def test_a_full_disk_keeps_what_the_recovery_will_read():
     night = Night()
-    night.read(lambda: night.scheduler.drop_spares("n1", ()))
+    night.read(lambda: night.scheduler.give_up(["n1"]))
     redone = Counter(name for name, _ in night.runs)
     assert redone["maps"] == night.lost["maps"]
     assert redone["split"] <= 1.5 * night.lost["kept"]
@@ -79,17 +80,26 @@ def test_the_second_pass_of_a_recovery_goes_too():
     assert not any(night.split.holders)
 
 
+def leave_free(night, sizes):
+    night.scheduler.room.note_measures({node: NodeRoom(size, 0, size) for node, size in sizes.items()})
+
+
 def test_nearly_full_nodes_leave_the_recovery_to_others():
     night = Night()
-    night.scheduler.cramped, before = {"n1"}, night.scheduler.held_by("n1")
-    night.read()
-    assert set(night.scheduler.held_by("n1")) <= set(before)
+    before = night.scheduler.held_by("n1")
+    night.read(lambda: leave_free(night, {"n1": 1}))
+    assert night.scheduler.held_by("n1") == before
+
+
+def test_all_nodes_with_room_share_the_recovery_though_one_has_far_more():
+    night = Night()
+    night.read(lambda: leave_free(night, {f"n{at}": 100 for at in range(2, NODES)} | {"n1": 10**6}))
+    assert max(Counter(night.maps.holders).values()) <= 1.05 * SCANS / (NODES - 1)
 
 
 def test_a_recovery_ends_though_all_nodes_are_nearly_full():
     night = Night()
-    night.scheduler.cramped = {f"n{at}" for at in range(NODES)}
-    night.read()
+    night.read(lambda: leave_free(night, {f"n{at}": 1 for at in range(NODES)}))
 
 
 class RoomyStores:
@@ -97,9 +107,6 @@ class RoomyStores:
 
     def __init__(self, scheduler):
         self.scheduler = scheduler
-
-    def drop_spares(self, node):
-        self.scheduler.drop_spares(node, ())
 
     def takers(self):
         return ["n1", "n2"]
@@ -110,10 +117,9 @@ class RoomyStores:
         await asyncio.sleep(0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full node drops all its spares first")
 @pytest.mark.parametrize("has_second_copies", [False, True])
 def test_a_full_node_keeps_the_scan_while_others_have_room_for_its_rows(has_second_copies, monkeypatch):
-    monkeypatch.setattr(full_nodes, "STILL_WAITING_S", 0.01)
+    monkeypatch.setattr(room_watch, "STILL_WAITING_S", 0.01)
     world = World(nodes=3, slots=1, width=12)
     scheduler, scan, rows = world.scheduler, world.scan, world.pairs
     scheduler.demand("gang", rows, range(12))
@@ -127,7 +133,8 @@ def test_a_full_node_keeps_the_scan_while_others_have_room_for_its_rows(has_seco
 
     async def ask_for_room_for_one_more(disk):
         session = SimpleNamespace(spawn=asyncio.create_task)
-        nodes = full_nodes.FullNodes(session, scheduler, RoomyStores(scheduler))
+        nodes = room_watch.RoomWatch(session, scheduler, RoomyStores(scheduler), lambda: None)
+        nodes.watch = lambda: None
         async with asyncio.timeout(10):
             while stored() >= disk:
                 nodes.on_full("n0")

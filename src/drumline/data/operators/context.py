@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
 import polars as pl
+from msgspec.structs import replace
 
 from drumline.data.operators.work import Part, SharedObject, Task, part_key
 from drumline.data.sources.source import Tally
@@ -28,6 +29,7 @@ class Context:
         self.position = 0  # Of the partition in hand, within its branch.
         self.tally = Tally()
         self.parts: list[Part] = []
+        self.stored_bytes = 0
         self.stashed: dict[str, Any] = {}  # By group: its locations, with the task's stash.
         self.cache = cache  # Lasts from one task of a stage to the next.
 
@@ -48,19 +50,23 @@ class Context:
         return {key: each.parcels for key, each in found.items()}
 
     def emit(self, part: Part, buffers: Sequence[Buffer], keep: Keep) -> None:
-        self.store.put(self._next_name(part), buffers, keep)
+        self.stored_bytes += self.store.put(self._next_name(part), buffers, keep).size
 
     def emit_buckets(
         self, part: Part, buckets: Mapping[int, Buffer | list[Buffer]], keep: Keep, item_bytes: int = 8
     ) -> None:
-        self.store.put_buckets(self._next_name(part), buckets, keep, self.compresses, item_bytes)
+        name, kept = self._next_name(part), {at: each for at, each in buckets.items() if self.keeps(at)}
+        self.stored_bytes += self.store.put_buckets(name, kept, keep, self.compresses, item_bytes).size
+
+    def keeps(self, bucket: int) -> bool:
+        return not self.task.trim or bucket in self.task.only
 
     def note(self, rows: int = 0, layout: bytes = b"") -> None:
         """Reports a count or a few bytes to the driver, as a part that has no object."""
         self.parts.append(Part(rows, 0, "", b"", layout=layout))
 
     def _next_name(self, part: Part) -> str:
-        self.parts.append(part)
+        self.parts.append(part := replace(part, trim=self.task.trim))
         return f"{self.task.group}/{part_key(self.task.index, len(self.parts) - 1, part)}"
 
     def _fetch(self, location: SharedObject) -> memoryview:

@@ -71,13 +71,13 @@ class MergeMaps:
         )
         entries, parcels = [], []
         starts = np.ascontiguousarray(lengths.cumsum(axis=0) - lengths)
-        for at in np.flatnonzero(lengths.any(axis=1)):
+        for at in (at for at in np.flatnonzero(lengths.any(axis=1)) if context.keeps(run[at])):
             inner = index[at][lengths[at] > 0]
             head = len(inner).to_bytes(_COUNT_BYTES, "little") + inner.tobytes()
             _flat.join(views, starts[at], lengths[at], body := np.empty(lengths[at].sum(), np.uint8))
             entries.append((run[at], int(inner["size"].sum()), len(head) + len(body)))
             parcels += [head, body]
-        if entries:
+        if lengths.any():
             # The keys hold the maps' digests.
             digest = xxhash.xxh3_64_hexdigest("/".join(output.key for output in outputs).encode())
             part = Part(0, int(index["size"].sum()), f"{digest}.{run.start}.{run.stop}", outputs[0].schema)
@@ -103,7 +103,7 @@ class Merged(Shuffled):
         assert wanted.stop == wanted.start + 1
         maps = self._locations(context).cut(*wanted.own_maps)
         outputs = [each for each in maps.outputs if wanted.start in range(*bounds(each.key))]
-        own = _MergedLocations(self.group, outputs, stashed=maps.stashed)
+        own = _MergedLocations(self.group, outputs, stashed=maps.stashed, only=maps.only)
         return ReducerInput(
             context, self.schema, own, wanted.start, wanted.stop, wanted.size, wanted.shares > 1
         )

@@ -38,12 +38,13 @@ class Locations:
     bad_records: int = 0
     # By key, for outputs that are read from a stash: its object, and their index entries there.
     stashed: Mapping[str, tuple[StashObject, bytes]] = field(default_factory=dict)
+    only: frozenset[int] | None = None  # The buckets that all of them have, if some are trimmed.
 
     @classmethod
     def load(cls, group: str, data: memoryview) -> Self:
         table = msgspec.msgpack.decode(data, type=Table)
         outputs = [MapOutput(key, table.sources[s], table.schemas[t]) for key, s, t in table.objects]
-        return cls(group, outputs, table.first, table.bad_records)
+        return cls(group, outputs, table.first, table.bad_records, only=table.only)
 
     def with_stash(self, store: Store, objects: Sequence[StashObject]) -> Self:
         indexes = store.read_ranges([Range(e.source, e.name, e.index_at, e.index_bytes) for e in objects])
@@ -72,7 +73,7 @@ class Locations:
 
     def read(self, store: Store, start: int, stop: int, size: int | None) -> Parcels:
         """These buckets, with one request to each node. They hold `size` bytes, if that is known."""
-        read = store.read_buckets(self.group, self._keys_by_source(), start, stop)
+        read = store.read_buckets(self.group, self._keys_by_source(start, stop), start, stop)
         found, stashed = {key: each.parcels for key, each in read.items()}, self._find_stashed(start, stop)
         data = self.fetch(store, stashed)
         found |= {key: unpack(entries, next(data)) if entries else [] for key, entries in stashed.items()}
@@ -94,7 +95,7 @@ class Locations:
             yield _by_schema((outputs[at].schema, self._unpack(entries[at], next(data))) for at in run)
 
     def find(self, store: Store, start: int, stop: int) -> dict[str, bytes]:
-        found = store.find_buckets(self.group, self._keys_by_source(), start, stop)
+        found = store.find_buckets(self.group, self._keys_by_source(start, stop), start, stop)
         return found | self._find_stashed(start, stop)
 
     def fetch(self, store: Store, index: Mapping[str, bytes]) -> Iterator[memoryview]:
@@ -117,7 +118,9 @@ class Locations:
     def _unpack(self, entries: bytes, data: memoryview) -> list[memoryview]:
         return unpack(entries, data)
 
-    def _keys_by_source(self) -> dict[str, list[str]]:
+    def _keys_by_source(self, start: int, stop: int) -> dict[str, list[str]]:
+        if self.only is not None and not self.only.issuperset(range(start, stop)):
+            raise DataLostError(f"a reducer of {self.group} asked for buckets that were not made again")
         return by_source((source, key) for key, source, _ in self.outputs if key not in self.stashed)
 
     def _check(self, found_bytes: int, size: int | None) -> None:

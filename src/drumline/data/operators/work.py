@@ -23,6 +23,7 @@ class Part(Struct, frozen=True, array_like=True, gc=False):
     blocks: int = 1
     layout: bytes = b""  # The sink's own note on how to read it.
     chunking: Chunking | None = None  # Of the latest attempt. It is neither recorded nor compared.
+    trim: str = ""  # Likewise. If it has only some of its buckets, this names them.
 
 
 class Output(Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +40,10 @@ class Output(Struct, frozen=True, array_like=True, gc=False):
     def size(self) -> int:
         return sum(part.size for part in self.parts)
 
+    @property
+    def trim(self) -> str:
+        return next((part.trim for part in self.parts if part.size), "")
+
     def objects(self, task: int) -> Iterator[tuple[str, Part]]:
         return ((part_key(task, at, part), part) for at, part in enumerate(self.parts) if part.size)
 
@@ -46,7 +51,7 @@ class Output(Struct, frozen=True, array_like=True, gc=False):
 def part_key(task: int, position: int, part: Part) -> str:
     """The name fixes the rows and their stored form, so attempts that differ in either share no object."""
     form = f".{part.chunking.size}.{part.chunking.stride}" if part.chunking else ""
-    return f"{task}.{position}.{part.digest}{form}"
+    return f"{task}.{position}{part.trim}.{part.digest}{form}"
 
 
 class Receipt(Struct, frozen=True, array_like=True):
@@ -72,6 +77,7 @@ class Table(Struct, frozen=True, array_like=True):
     # In map order: a key, a position in `sources`, and a position in `schemas`.
     objects: list[tuple[str, int, int]]
     bad_records: int  # That those maps met.
+    only: frozenset[int] | None = None  # The buckets that all of them have, if some are trimmed.
 
 
 class StashObject(Struct, frozen=True, array_like=True, gc=False):
@@ -99,3 +105,5 @@ class Task(Struct, frozen=True, array_like=True):
     holders: dict[tuple[str, int], str]  # The store of each task whose blocks it reads.
     shared: dict[str, SharedObject]  # By group: location tables and broadcast sides.
     stash: list[StashObject] = []
+    trim: str = ""  # If given, it stores `only` these buckets.
+    only: frozenset[int] = frozenset()

@@ -11,8 +11,9 @@ from drumline.data.scheduler.effects import (
     RunTask,
     Stop,
 )
-from drumline.data.scheduler.holdings import Holdings, is_missing
+from drumline.data.scheduler.holdings import is_missing
 from drumline.data.scheduler.ready_queue import ReadyQueue
+from drumline.data.scheduler.spares import Spares
 from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
 from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
 from drumline.errors import DataLostError, WorkerCrashedError
@@ -27,6 +28,7 @@ class _Executor:
     node: str
     since: float  # When it became idle, or began its tasks.
     tasks: list[TaskId] = field(default_factory=list)
+    promised: list[float] = field(default_factory=list)  # The bytes that each is likely to store.
     batch_size: int = 1
     backups: int = 0  # How many its task has had, with this attempt.
     needless_since: float | None = None
@@ -35,7 +37,7 @@ class _Executor:
     queue: ReadyQueue | None = None  # While it fills a stash: the one that there was when it began.
 
 
-class Attempts(Holdings):
+class Attempts(Spares):
     """The scheduler's middle layer. It owns the executors' states. A remade output must equal its first."""
 
     def __init__(self, health: NodeHealth | None = None) -> None:
@@ -104,7 +106,11 @@ class Attempts(Holdings):
         if (stage, task) in self._attempts and task in stage.missing:
             setbacks += self._note_stalls((stage, task), stage.durations[-1], now)
         self._effects += self._health.note_success(state.node, setbacks)
-        if stage not in self._stages or state.node in (stage.holders[task], stage.seconds.get(task)):
+        if stage not in self._stages:
+            return
+        if state.node in (stage.holders[task], stage.seconds.get(task)) and stage.is_named_alike(
+            task, output
+        ):
             return
         for side in stage.needs[task].whole:
             if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
@@ -113,7 +119,7 @@ class Attempts(Holdings):
         if is_detour and task not in stage.missing and output == stage.outputs[task]:
             self.copied(state.node, stage, task, output)
             self._swap(stage, task)
-        elif is_detour or task not in stage.missing:  # A detour's may have been deleted, as it was read.
+        elif is_detour or task not in stage.missing or not stage.suits(output):  # Perhaps deleted since.
             self._effects.append(Discard(state.node, stage, task, output))
             self._requeue([(stage, task)])
         elif stage.record(task, output):
@@ -244,6 +250,8 @@ class Attempts(Holdings):
         state.since, state.batch_size, state.backups = now, len(state.tasks), backups
         self._attempts.setdefault(task, []).append(executor)
         self._running[state.node] += 1
+        state.promised.append(task[0].stored_bytes(task[1]))
+        self.room.promise(state.node, state.promised[-1])
         self._note_visit(state.node, task)
         self._effects.append(RunTask(executor, *task))
 
@@ -270,6 +278,7 @@ class Attempts(Holdings):
         state = self._executors[executor]
         self._attempts[task := state.tasks.pop(0)].remove(executor)
         self._running[state.node] -= 1
+        self.room.promise(state.node, -state.promised.pop(0))
         if not self._attempts[task]:
             del self._attempts[task]
             self._detours.discard(task)

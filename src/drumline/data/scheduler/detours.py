@@ -6,7 +6,7 @@ See journal/detours.md.
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from drumline.data.scheduler.ready_queue import blockers_of
+from drumline.data.scheduler.ready_queue import blockers_of, too_trimmed
 from drumline.data.scheduler.stage import Stage, TaskId
 from drumline.data.scheduler.stragglers import OVERDUE_S
 
@@ -39,6 +39,7 @@ def _has_detour(output: TaskId, reader: Stage) -> bool:
     """It is made again only in one quick step, and with none of the user's code."""
     stage, task = output
     is_quick = stage.is_pure and stage.calm_s < LATE_FACTOR * reader.calm_s and not blockers_of(output)
+    is_quick &= not (stage.trim or too_trimmed(output))
     return task not in stage.detoured and (task in stage.seconds or is_quick)
 
 

@@ -48,9 +48,16 @@ class Changed(NamedTuple):
     tasks: list[int]
 
 
+class GaveUp(NamedTuple):
+    """The first of a shuffle's maps that were kept for a recovery have been deleted."""
+
+    node: str
+    stage: Stage
+
+
 class Failed(NamedTuple):
     owner: Hashable
     error: BaseException
 
 
-Effect = RunTask | FillStash | Stop | Discard | DiscardStash | Changed | Failed | Trouble
+Effect = RunTask | FillStash | Stop | Discard | DiscardStash | Changed | GaveUp | Failed | Trouble

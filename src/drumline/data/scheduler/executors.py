@@ -11,17 +11,18 @@ from functools import partial
 from typing import Protocol, cast
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from drumline.data.operators.executor import Executor
 from drumline.data.operators.work import Output, Partition, SharedObject, Task
 from drumline.data.scheduler import effects as decisions
 from drumline.data.scheduler import running
 from drumline.data.scheduler.capacity import ample_room, room_for_plain_rows, spared_for_gangs, useful_slots
-from drumline.data.scheduler.cramped import CrampedNodes
 from drumline.data.scheduler.evacuation import Evacuation
 from drumline.data.scheduler.executor_leases import ExecutorLeases
-from drumline.data.scheduler.full_nodes import FullNodes
 from drumline.data.scheduler.locations import ShuffleLocations
 from drumline.data.scheduler.rivals import Rivals, Runner
+from drumline.data.scheduler.room_watch import RoomWatch
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
@@ -44,6 +45,10 @@ TICK_S, SLOTS_PER_TICK = 0.1, 500
 RETRY_S, STASH_RETRY_S = 0.05, 0.5
 MAX_FAILED_STARTS = 8  # In a row, for each slot of the cluster.
 STAGES_SHOWN = 64
+GAVE_UP = (
+    "node {node} is full and the others cannot take its rows, so full nodes delete what they kept of the "
+    "stage {stage} for a recovery. A lost machine will now cost more than its share. Add disk space or nodes."
+)
 
 _Tables = dict[Span, asyncio.Task[SharedObject | None]]
 _Executor = remote(Executor).options(label="executor", inline=True, preload=[Executor.__module__])
@@ -112,8 +117,9 @@ class Engine:
         self._remade: set[Stage] = set()  # Lineage-only stages whose outputs a recovery has stored again.
         self.stores = Stores(session, self.scheduler, self._stages, self.wake)
         session.drains.movers.append(Evacuation(session, self.scheduler, self.stores).vacate)
-        session.shunning.on_full.append(FullNodes(session, self.scheduler, self.stores).on_full)
-        self._cramped = CrampedNodes(session, self.scheduler, self.wake)
+        self._room_watch = RoomWatch(session, self.scheduler, self.stores, self.wake)
+        session.shunning.on_full.append(self._room_watch.on_full)
+        self.scheduler.leaving = lambda: session.drains.nodes
         self._loop = asyncio.get_running_loop()
         self._leases = ExecutorLeases(session, self._on_grant, self._on_revoke)
         self._workers: dict[str, _Worker] = {}
@@ -194,6 +200,8 @@ class Engine:
                         self._remade.add(stage)
                 case decisions.Failed(owner, error):
                     cast(Owner, owner).fail(error)
+                case decisions.GaveUp(node, stage):
+                    self.session.print("stderr", GAVE_UP.format(node=node, stage=stage.name))
                 case Trouble():
                     self.session.shunning.rest(effect)
         if self._remade and self.scheduler.is_idle:
@@ -212,6 +220,8 @@ class Engine:
         self._ticking = False
         gangs = self.session.health.gang_nodes.values()
         self.scheduler.spare(partial(spared_for_gangs, self.session.nodes, gangs))
+        if self.scheduler.room.is_measured or self.is_short_of_room():
+            self._room_watch.watch()
         self.scheduler.tick(time.monotonic())
         self.wake()
 
@@ -294,8 +304,6 @@ class Engine:
             self.scheduler.executor_gone(executor)
             return self.wake()
         work.first_run_at = work.first_run_at or time.monotonic()
-        if (first := work.stage.outputs[indexes[0]]) and self.is_short_of_room():
-            self._cramped.note_remaking(worker.node.id, first.size)
         tasks = [self._locate_inputs(worker, work, index) for index in indexes]
         self.session.spawn(self._attempt(executor, worker, work, tasks))
 
@@ -332,6 +340,8 @@ class Engine:
         needs = work.stage.needs[index]
         spans = [span for span in needs.all_spans() if not span.stage.is_broadcast]
         task, tables = self._locate_spans(worker, work, index, spans)
+        if trim := work.stage.trim:
+            task = replace(task, trim=trim.name, only=trim.buckets)
         for source, at in needs.tasks:
             task.holders[source.group, at] = self.stores.address(source.holders[at] or "")
         for side in (side for side in needs.whole if side.is_broadcast):
@@ -412,10 +422,11 @@ class Engine:
         program = None if worker.programs.get(work.stage.group) is work.program else work.program
         # A call with only plain arguments skips cloudpickle, which took a fifth of the driver's time.
         pickled = pickle.dumps((tasks, forget, work.has_function), 5)
-        outputs, has_written = await worker.actor.run.remote_in(
+        outputs, has_written, stored_bytes = await worker.actor.run.remote_in(
             work.setting, pickled, program, self._should_compress()
         )
         work.stage.writes_files |= has_written
+        work.stage.note_stored(outputs, stored_bytes)
         for group in forget:
             del worker.programs[group]
         worker.programs[work.stage.group] = work.program
@@ -475,6 +486,7 @@ class Engine:
     def _delete_objects(self, stages: Collection[Stage]) -> None:
         for stage in stages:
             self._locations.forget_stage(stage)
+        self.scheduler.room.forget()
         for node in {node for stage in stages for node in stage.visited}:
             self.session.collector.delete(node, [], [stage.group for stage in stages])
         self.wake()

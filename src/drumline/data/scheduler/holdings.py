@@ -12,7 +12,8 @@ from drumline.data.scheduler.effects import (
     Failed,
 )
 from drumline.data.scheduler.placement import PlacementPolicy
-from drumline.data.scheduler.ready_queue import ReadyQueue, stages_read_by
+from drumline.data.scheduler.ready_queue import ReadyQueue
+from drumline.data.scheduler.room import Room
 from drumline.data.scheduler.stage import NOWHERE, Span, Stage, TaskId
 from drumline.data.scheduler.stashes import Stashes
 
@@ -21,7 +22,7 @@ class Holdings:
     """The scheduler's lowest layer. It owns the demands, and the holders and second copies of outputs."""
 
     def __init__(self) -> None:
-        self.stashes = Stashes()
+        self.stashes, self.room = Stashes(), Room()
         self._demands: dict[Hashable, tuple[Stage, Sequence[int]]] = {}
         self._queue: ReadyQueue | None = None
         self._attempts: dict[TaskId, list[str]] = {}
@@ -83,7 +84,7 @@ class Holdings:
 
     def drop_outputs(self, stage: Stage) -> None:
         """Like `release` for all its tasks, but the caller deletes the objects."""
-        stage.copies, stage.seconds, stage.lost = [], {}, set()
+        stage.copies, stage.seconds, stage.lost, stage.trim = [], {}, set(), None
         self.drop_stashes([(stage, task) for task in stage.stashes])
         for task, holder in enumerate(stage.holders):
             if holder:
@@ -98,19 +99,6 @@ class Holdings:
         self._move(stage, task, NOWHERE)
         if holder and output:
             self._effects.append(Discard(holder, stage, task, output))
-
-    def drop_spares(self, node: str, leaving: Collection[str]) -> None:
-        """Delete what the node keeps only in case of a loss, but for its copies from `leaving` nodes."""
-        self.drop_stashes(self.stashes.on(node))
-        to_be_read = stages_read_by(self._to_be_made())
-        held = [(stage, task) for stage, task in self.held_by(node) if stage not in to_be_read]
-        # What is left of a second pass is far cheaper to make again than the first.
-        leftovers = [each for each in held if each[0].is_lazy]
-        for stage, task in leftovers or [each for each in held if each[0].is_spare]:
-            self.release(stage, task)
-        for stage, task in self.seconds_lost(node, leaving):
-            if output := stage.outputs[task]:
-                self._effects.append(Discard(node, stage, task, output))
 
     def drop_seconds(self, stage: Stage, unless_held_by: Collection[str], kept: Collection[int] = ()) -> None:
         for task in [task for task in stage.seconds if task not in kept]:
@@ -198,7 +186,12 @@ class Holdings:
         """An output that an earlier driver left, or that a node brought back."""
         if stage.writes_files and (stage, task) in self._attempts:  # That attempt must not be cut short.
             return
-        if stage in self._stages and task in stage.missing and stage.record(task, output):
+        if (
+            stage in self._stages
+            and task in stage.missing
+            and stage.suits(output)
+            and stage.record(task, output)
+        ):
             self._move(stage, task, node)
             self._queue = None
 
@@ -237,7 +230,9 @@ class Holdings:
             self._effects += (Discard(node, stage, task, output) for node in spare)
 
     def _move(self, stage: Stage, task: int, holder: str | None) -> None:
+        self.room.note_stored(stage.holders[task], -stage.stored_bytes(task))
         stage.move(task, holder)
+        self.room.note_stored(holder, stage.stored_bytes(task))
         self._changed[stage].append(task)
         if task in stage.stashes and holder is not None:
             self.drop_stashes([(stage, task)])

@@ -121,7 +121,8 @@ class ShuffleLocations:
         addresses = [self._stores.address(holder) if holder else "" for holder in sources]
         first = stage.object_bounds[tasks.start] if stage.object_bounds else 0
         bad_records = sum(output.bad_records for output in stage.outputs[tasks.start : tasks.stop] if output)
-        return msgspec.msgpack.encode(Table(first, addresses, list(schemas), objects, bad_records))
+        only = stage.trim.buckets if stage.trim and any(map(stage.is_trimmed, tasks)) else None
+        return msgspec.msgpack.encode(Table(first, addresses, list(schemas), objects, bad_records, only))
 
 
 def _has_moved(span: Span, version: int) -> bool:

@@ -50,6 +50,7 @@ class ReadyQueue:
         """
         self._staffed, self._is_urgent = staffed, is_urgent
         self.failed: dict[Hashable, BaseException] = {}  # Demands that need a stage which has failed.
+        self.outgrown: tuple[Stage, TaskId] | None = None  # A trimmed stage, and a reader that needs more.
         self.waiting = 0  # Tasks that have not started, ready or not.
         self.retries: list[TaskId] = []  # Ready tasks with setbacks. Not every node suits them.
         self._running, self._awaited, self._window = running, awaited, window
@@ -80,6 +81,12 @@ class ReadyQueue:
         return first is not None and first.task[0].outputs[first.task[1]] is not None
 
     @property
+    def next_bytes(self) -> float:
+        """What the next task will store."""
+        first = self._first(self._ready)
+        return first.task[0].stored_bytes(first.task[1]) if first else 0
+
+    @property
     def is_full(self) -> bool:
         return self._ready_count >= self._window
 
@@ -92,7 +99,7 @@ class ReadyQueue:
     def fill(self) -> None:
         while self._cursors and self._ready_count < self._window:
             self._advance()
-        while self._ahead and not self._cursors:
+        while self._ahead and not (self._cursors or self.outgrown):
             if (task := self._ahead.pop())[1] in task[0].missing and not blockers_of(task):
                 self._visit(task)
 
@@ -163,7 +170,9 @@ class ReadyQueue:
         task = next((task for task in tasks if task in stage.missing), None)
         if task is not None and (failure := self._visit((stage, task))):
             self.failed[owner] = failure
-        if task is None or owner in self.failed:
+        if self.outgrown:
+            self._cursors.clear()
+        elif task is None or owner in self.failed:
             self._cursors.popleft()
         else:
             self._cursors.rotate(-1)
@@ -220,6 +229,9 @@ class ReadyQueue:
             elif needed[0].failure is not None:
                 return needed[0].failure
             elif needed not in self._seen and needed not in self._running and needed not in self._awaited:
+                if maps := too_trimmed(needed):
+                    self.outgrown, self.waiting = (maps, needed), self.waiting + 1
+                    return None
                 self._seen.add(needed)
                 stack.append((needed, self._missing_inputs(needed)))
         return None
@@ -245,7 +257,7 @@ class ReadyQueue:
         for blocker in blockers:
             if isinstance(blocker, Several) and blocker not in self._blocked:
                 if isinstance(blocker, Span) and blocker.stage.losses >= LOSSES_TO_STASH:
-                    self._holed += [blocker] * bool(blocker.stage.object_bounds)
+                    self._holed += [blocker] * bool(blocker.stage.object_bounds and not blocker.stage.trim)
                 for index in blocker.missing():
                     self._gaps[blocker] += 1
                     self._lacked_by[blocker.stage, index].append(blocker)
@@ -276,9 +288,8 @@ class ReadyQueue:
         heapq.heappush(self._ready_near[near], entry)
 
 
-def stages_read_by(tasks: list[TaskId]) -> set[Stage]:
-    """By these tasks, or by any that must run before them."""
-    read: set[Stage] = set()
+def with_lineage(tasks: list[TaskId]) -> Iterator[TaskId]:
+    """These tasks, and all that must run before them."""
     seen: set[Blocker] = set(tasks)
     pending = list(seen)
     while pending:
@@ -286,11 +297,16 @@ def stages_read_by(tasks: list[TaskId]) -> set[Stage]:
         if isinstance(each := pending.pop(), Several):
             found = [(each.stage, task) for task in each.missing()]
         else:
-            needs, found = each[0].needs[each[1]], blockers_of(each)
-            read.update(needs.whole, (stage for stage, _ in needs.tasks))
+            found = blockers_of(each)
+            yield each
         pending += (new := set(found) - seen)
         seen |= new
-    return read
+
+
+def too_trimmed(task: TaskId) -> Stage | None:
+    """A shuffle whose maps are made again without a bucket that the task reads."""
+    needs = task[0].needs[task[1]]
+    return next((e for e in needs.whole if e.trim and not e.trim.covers(needs.buckets_of(e))), None)
 
 
 def blockers_of(task: TaskId) -> list[Blocker]:

@@ -3,14 +3,14 @@
 import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 
 from drumline.data.scheduler.attempts import Attempts
 from drumline.data.scheduler.detours import is_held_up, slow_inputs
 from drumline.data.scheduler.effects import Changed, Effect, Failed, FillStash
 from drumline.data.scheduler.holdings import is_missing
 from drumline.data.scheduler.placement import PlacementPolicy
-from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of
+from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, too_trimmed
 from drumline.data.scheduler.stage import Stage, TaskId
 from drumline.data.scheduler.stashes import at_risk
 from drumline.data.scheduler.stragglers import is_long, patience_s
@@ -27,6 +27,7 @@ RACING_SHARE = 8  # Up to one slot in this many runs backup attempts ahead of ta
 MOST_RACING = 16
 MOST_ATTEMPTS = 3  # At once. Another backup then replaces the oldest, and each is given twice as long.
 FREE_SHARE = 4  # One slot in this many is kept from doubled tasks, for the work that follows.
+MOST_FULL = 3 / 4  # Of the nodes. The others would be too few for the work.
 NEIGHBOUR_COST = 0.2  # Tasks on one node share its link, its disk and its store's process.
 # A driver can hand single short tasks to about this many executors. More of them get several in one call.
 EXECUTORS_FED_SINGLY = 64
@@ -42,9 +43,8 @@ class Scheduler(Attempts):
 
     def __init__(self, health: NodeHealth | None = None) -> None:
         super().__init__(health)
-        self.nodes: Collection[str] = ()  # Those with slots.
         self.slots = 1  # In the whole cluster. It bounds the look-ahead, and never changes a result.
-        self.cramped: set[str] = set()  # Nearly full nodes, which leave a recovery to the others.
+        self._cramped: set[str] = set()  # Nodes with no room for the next task, as of the last tick.
         self._may_stash = False
         self._held_back = 0  # Idle executors whose nodes have no room.
         self._seeks_other_node = False  # A task waits for an executor on a node that has none.
@@ -70,10 +70,6 @@ class Scheduler(Attempts):
         return not (self._attempts or self._awaited) and self._queue is not None and not self._queue.waiting
 
     @property
-    def is_remaking(self) -> bool:
-        return any(stage.outputs[task] for stage, task in self._attempts)
-
-    @property
     def has_executors(self) -> bool:
         return bool(self._executors)
 
@@ -82,6 +78,8 @@ class Scheduler(Attempts):
         if self._is_queue_behind:
             self._queue, self._is_queue_behind = None, False
         self._may_stash = True
+        if self._queue:
+            self._compare_room(self._queue.next_bytes)
         # One that waiting tasks call for would only be started again. A backup may need one on another node.
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
@@ -127,6 +125,20 @@ class Scheduler(Attempts):
         self._stalled = {self._executors[each].node for each in late}
         self._at_risk = self._worth_doubling(running, now)
 
+    def _compare_room(self, size: float) -> None:
+        self.room.compare(self._staffed, size)
+        self._cramped = {node for node in self._staffed if not self.room.fits(node, size)}
+
+    def _make_room(self, size: float) -> None:
+        """Nodes give up what a recovery needs only if the others cannot take their work."""
+        self.room.is_fresh, usable = False, set(self.nodes) - (self._health.avoided - self._health.full)
+        size *= 2 * self.slots / max(len(self.nodes), 1)  # A task for each slot, twice.
+        if full := {node for node in usable if node in self._health.full or not self.room.holds(node, size)}:
+            demanded = {(stage, task) for stage, tasks in self._demands.values() for task in tasks}
+            needed = sum(stage.stored_bytes(task) for stage, task in demanded if task in stage.missing)
+            if len(full) > MOST_FULL * len(usable) or needed > self.room.free_on(usable):
+                self.give_up(full, size)
+
     def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:
         for state in self._executors.values():
             for stage, task in filter(is_missing, state.tasks[:1]):
@@ -139,7 +151,7 @@ class Scheduler(Attempts):
     def _worth_doubling(self, running: set[Stage], now: float) -> list[TaskId]:
         """A loss would have a long task begin again, and a gang waits for a repair's slowest tasks."""
         is_churning = self._health.is_churning(now)
-        if self.cramped or not (is_churning or self._feeds_gang()):
+        if self._cramped or not (is_churning or self._feeds_gang()):
             return []
         long = set(filter(is_long, running))
         alone = (task for task, by in self._attempts.items() if task[0] in long and len(by) == 1)
@@ -153,7 +165,11 @@ class Scheduler(Attempts):
         return IDLE_S * min(spells, MOST_SPELLS_IN_A_TAIL if is_between_stages else MOST_IDLE_SPELLS)
 
     def decide(self, now: float) -> list[Effect]:
-        queue, self._seeks_other_node = self._current_queue(), False
+        # Outputs are deleted only before tasks start, since those are told where their inputs are.
+        queue, self._seeks_other_node = self._widened_queue(), False
+        if self.room.is_fresh and (size := queue.next_bytes):
+            self._make_room(size)
+            self._compare_room((queue := self._widened_queue()).next_bytes)
         if queue.retries and self._idle:
             self._retry(queue, now)
         if self._slow_inputs:
@@ -165,16 +181,19 @@ class Scheduler(Attempts):
             self._overdue[:more] = self._race(self._overdue[:more], now)
         policy = self._policy_in_force() if queue.has_ready and self._idle else None
         resting = policy.resting(self._staffed) if policy and policy.spared else set()
-        at_work = (
-            self._nodes_at_work() - self._stragglers.slow - resting if policy and policy.evenly else set()
-        )
-        for may_steal in (False, True):
+        at_work = set[str]()
+        if policy and policy.evenly:
+            at_work = self._nodes_at_work() - self._stragglers.slow - resting - self._cramped
+        for may_steal, is_last_resort in (False, False), (True, False), (True, True):
+            # The account is only an estimate, so it never stops all work. A node then refuses, or finds room.
+            if is_last_resort and (not self._held_back or self._attempts):
+                break
             self._held_back = 0
             for executor in self._idle_by_pace() if queue.has_ready else ():
                 node = self._executors[executor].node
                 if queue.retries and self._health.keeps_failing(node):
                     self._held_back += 1  # Failing is quick, so it would take one task after another.
-                elif node in resting:
+                elif node in resting or not (is_last_resort or self.room.fits(node, queue.next_bytes)):
                     self._held_back += 1
                 elif task := self._take(executor, queue, may_steal, policy, at_work):
                     self._start(executor, task, now)
@@ -198,7 +217,7 @@ class Scheduler(Attempts):
 
     def _take_detours(self, queue: ReadyQueue, now: float) -> None:
         """Second copies stand in for slow inputs, or idle slots make them again. Then readers get backups."""
-        unfit = self.cramped | self._stragglers.slow
+        unfit = self._cramped | self._stragglers.slow
         for reader, inputs in list(self._slow_inputs.items()):
             if not (is_missing(reader) and self._stages.issuperset(stage for stage, _ in [reader, *inputs])):
                 continue
@@ -231,7 +250,7 @@ class Scheduler(Attempts):
             return
         self._may_stash, idle = False, defaultdict(list)
         for executor in self._idle:
-            if (node := self._executors[executor].node) not in self.cramped:
+            if (node := self._executors[executor].node) not in self._cramped:
                 idle[node].append(executor)
         stashes = self.stashes.begin(queue.held_up_by_losses(), idle, self._staffed) if queue.waiting else ()
         reserves = (
@@ -253,15 +272,11 @@ class Scheduler(Attempts):
     ) -> TaskId | None:
         """A policy limits only its own stage. Otherwise a few nodes would do a whole recovery."""
         node = self._executors[executor].node
-        is_cramped = node in self.cramped and not self._staffed.keys() <= self.cramped
-        if policy and (
+        if not policy or not (
             self._lacks_room(executor, policy) or policy.has_its_share(node, self._running, at_work)
         ):
-            task = None if is_cramped else queue.take_other_than(policy.stage, node, may_steal)
-        elif is_cramped:
-            task = queue.take(node, may_steal, only=policy.stage) if policy else None
-        else:
             return queue.take(node, may_steal)
+        task = queue.take_other_than(policy.stage, node, may_steal)
         self._held_back += task is None
         return task
 
@@ -277,10 +292,17 @@ class Scheduler(Attempts):
         while len(state.tasks) < wanted and (len(state.tasks) + 1) * usual_s <= longest_s:
             if not queue.is_full or (policy and self._lacks_room(executor, policy)):
                 return
+            if not self.room.fits(state.node, queue.next_bytes):
+                return
             if (task := queue.take(state.node, may_steal=False, only=stage)) is None:
                 return
             self._start(executor, task, now)
             queue.fill()
+
+    def _widened_queue(self) -> ReadyQueue:
+        while outgrown := (queue := self._current_queue()).outgrown:
+            self._widen(*outgrown)
+        return queue
 
     def _current_queue(self) -> ReadyQueue:
         while True:
@@ -299,7 +321,7 @@ class Scheduler(Attempts):
         is_urgent = self._feeds_gang()
         awaited = () if is_urgent else set().union(*self._awaited.values())
         unfinished = (stage for stage, _ in self._demands.values() if stage.unknown or stage.lost)
-        self._exposed = [] if self.cramped else list(at_risk(unfinished))
+        self._exposed = [] if self._cramped else list(at_risk(unfinished))
         maps = (each for stage in self._exposed for each in stage.inputs if each.object_bounds and each.lost)
         ahead = [(each, sorted(each.lost)) for each in sorted(set(maps), key=lambda each: each.group)]
         window = 2 * self.slots
@@ -362,7 +384,7 @@ class Scheduler(Attempts):
             is_early = not coming.isdisjoint(self._slow_inputs.get(task, ()))
             if is_early or not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
-            elif not blockers_of(task):
+            elif not (blockers_of(task) or too_trimmed(task)):
                 self._start(rival, task, now, self._executors[attempts[-1]].backups + 1)
                 if len(attempts) > MOST_ATTEMPTS:
                     oldest = self._executors[attempts[1]]
@@ -379,6 +401,9 @@ class Scheduler(Attempts):
         if not barred.isdisjoint(self._stragglers.slow):
             barred |= self._stragglers.slow
         rivals = (each for each in self._idle if self._executors[each].node not in barred)
+        size = stage.stored_bytes(index)
+        if any(self.room.holds(node, size) for node in self._staffed if node not in barred):
+            rivals = (rival for rival in rivals if self.room.left(self._executors[rival].node) > size)
         if policy := self._policies.get(stage):
             rivals = (rival for rival in rivals if not self._lacks_room(rival, policy))
         doubtful = None

@@ -1,9 +1,10 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
+import itertools
 import math
 from array import array
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from drumline.runtime.nodes.health import Setback
 
 # The holder of an output that has no objects, and so cannot be lost.
 NOWHERE = ""
+_serials = itertools.count()
 
 
 @dataclass(eq=False, slots=True)
@@ -64,6 +66,21 @@ class Buckets(NamedTuple):
     size: int
 
 
+@dataclass(frozen=True)
+class Trim:
+    """The buckets that a shuffle's maps keep when they are made again, since all of them did not fit."""
+
+    buckets: frozenset[int] = frozenset()
+    share: float = 0  # Of the maps' bytes.
+
+    @cached_property
+    def name(self) -> str:
+        return "-" + xxhash.xxh3_64_hexdigest(msgpack.encode(sorted(self.buckets)))
+
+    def covers(self, read: Buckets | None) -> bool:
+        return read is not None and self.buckets.issuperset(range(read.start, read.stop))
+
+
 class Needs(NamedTuple):
     whole: Sequence["Stage"] = ()  # Shuffles and broadcast sides.
     tasks: Sequence[tuple["Stage", int]] = ()
@@ -75,6 +92,9 @@ class Needs(NamedTuple):
         """One for each of `whole`."""
         known = {span.stage: span for span in self.spans}
         return [known.get(stage) or Span(stage, range(len(stage.needs))) for stage in self.whole]
+
+    def buckets_of(self, maps: "Stage") -> Buckets | None:
+        return self.buckets if any(span.stage is maps for span in self.spans) else None
 
     def lazy_spans(self) -> list[Span]:
         has_any = any(stage.is_lazy for stage in self.whole)
@@ -120,6 +140,9 @@ class Stage:
         self.detoured: set[int] = set()  # Tasks whose readers have been turned from a slow store, once each.
         self.used_up: set[int] = set()  # Tasks of whose outputs all that the last stage makes is stored.
         self.is_spare = False  # Its outputs are read again only if something is lost.
+        self.trim: Trim | None = None
+        self.serial = next(_serials)  # Higher than those of its inputs.
+        self._measured = self._measured_as_stored = 1  # Bytes of outputs, before and after compression.
         # Summaries of the outputs. A pass over millions of parts would keep the cluster waiting for seconds.
         self.digest = self.rows = self.stored_rows = self.size = 0
         self.schemas: dict[bytes, bytes] = {}  # Each is its own value, so that the parts can share it.
@@ -129,6 +152,30 @@ class Stage:
     @property
     def usual_bytes(self) -> int:
         return self.size // max(len(self.needs) - self.unknown, 1)
+
+    def note_stored(self, outputs: Sequence[Output], stored_bytes: int) -> None:
+        if not any(output.trim for output in outputs):
+            self._measured += sum(output.size for output in outputs)
+            self._measured_as_stored += stored_bytes
+
+    def stored_bytes(self, task: int) -> float:
+        """About what its output takes, or will take."""
+        is_trimmed = self.trim and (task in self.missing or self.is_trimmed(task))
+        return self.whole_bytes([task]) * (self.trim.share if self.trim and is_trimmed else 1)
+
+    def whole_bytes(self, tasks: Iterable[int]) -> float:
+        plain = sum(self._sizes[task] if self.outputs[task] else self.usual_bytes for task in tasks)
+        return plain * self._measured_as_stored / self._measured
+
+    def suits(self, output: Output) -> bool:
+        """Whether it has all the buckets that readers will be sent for."""
+        return not output.trim or (self.trim is not None and output.trim == self.trim.name)
+
+    def is_named_alike(self, task: int, output: Output) -> bool:
+        return (known := self.outputs[task]) is None or known.trim == output.trim
+
+    def is_trimmed(self, task: int) -> bool:
+        return bool(self.holders[task] and (output := self.outputs[task]) and output.trim)
 
     @property
     def parts(self) -> list[Part]:
@@ -205,7 +252,7 @@ class Stage:
 
 
 def _contents(output: Output) -> Output:
-    return replace(output, parts=tuple(replace(part, chunking=None) for part in output.parts))
+    return replace(output, parts=tuple(replace(part, chunking=None, trim="") for part in output.parts))
 
 
 TaskId = tuple[Stage, int]

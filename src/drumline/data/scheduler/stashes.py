@@ -61,7 +61,7 @@ class Stashes:
                 yield from start(stash.node, task, stash.rests)
         for task in (each for each in blocked if each not in taken):
             needs = task[0].needs[task[1]]
-            if not needs.buckets:
+            if not needs.buckets or any(each.trim for each in needs.whole):
                 continue
             free = (
                 node for node, executors in idle.items() if executors and self._fits(task, node, used[node])
@@ -98,6 +98,8 @@ class Stashes:
         """Whether they are kept. They are not if the task has been made, or its stash has gone."""
         (stage, task), stash = self.begun.pop(executor)
         before = stage.stashes.get(task)
+        if any(each.trim for each in stage.inputs):  # A map's name may change when it is made again.
+            return False
         if stage.holders[task] not in (None, stash.only_from) or stash.objects != (
             before.objects if before else []
         ):
@@ -121,6 +123,8 @@ def at_risk(demanded: Iterable[Stage]) -> Iterator[Stage]:
         pending += sorted((each for each in inputs if each not in found), key=lambda each: each.group)
         found |= dict.fromkeys(inputs)
         maps = [each for each in inputs if each.object_bounds and each.losses >= LOSSES_TO_STASH]
+        if any(each.trim for each in inputs):
+            continue
         if not stage.is_lazy and 0 < len(stage.needs) * sum(len(each.needs) for each in maps) <= MOST_PAIRS:
             yield stage
 

@@ -21,10 +21,11 @@ from drumline.protocol.store_messages import (
     DeleteObjects,
     ListObjects,
     LostSource,
+    MeasureRoom,
     MissingObjectError,
+    NodeRoom,
     ObjectInfo,
     PassOver,
-    SpareRoom,
     UnreadableError,
 )
 from drumline.protocol.types import NodeInfo
@@ -94,15 +95,19 @@ class Stores:
                 raise ConnectionLostError(f"node {node} is quiet")
         return answer.result()
 
+    async def rooms(self, timeout_s: float = SILENT_SOURCE_S) -> dict[str, NodeRoom]:
+        """Of the nodes that stay, and answer in time."""
+        nodes = [node for node in self._session.drains.staying() if node.id not in self._quiet]
+        asked = (self._session.pool.ask(node.address, MeasureRoom(), timeout_s) for node in nodes)
+        answers = zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True)
+        return {node.id: room for node, room in answers if isinstance(room, NodeRoom)}
+
     async def spare_bytes(self) -> int:
-        """Of all stores and disks that answer, for rows that the job can do without."""
-        nodes, arenas, disks = self._session.drains.staying(), 0, dict[str, int]()
-        asked = (self.unless_quiet(node.id, self.ask(node.id, SpareRoom())) for node in nodes)
-        for node, room in zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True):
-            if isinstance(room, tuple):
-                arenas += room[0]
-                disks[node.host] = max(disks.get(node.host, 0), room[1])  # Its nodes may share one.
-        return arenas + sum(disks.values())
+        """Of all stores and disks, for rows that the job can do without."""
+        rooms, nodes = await self.rooms(), self._session.nodes
+        disks = sorted((room.spare_disk, nodes[id].host) for id, room in rooms.items() if id in nodes)
+        by_host = {host: size for size, host in disks}  # Its nodes may share one.
+        return sum(room.spare_arena for room in rooms.values()) + sum(by_host.values())
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
         """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""
@@ -131,10 +136,6 @@ class Stores:
     def takers(self) -> list[str]:
         """The nodes to which outputs may move."""
         return [node.id for node in self._session.drains.staying() if node.id not in self._health.shunned]
-
-    def drop_spares(self, node: str) -> None:
-        self._scheduler.drop_spares(node, leaving=self._session.drains.nodes)
-        self._changed()
 
     def drop_seconds(self, node: str) -> None:
         """Not those of another draining node, which may have been told that it can stop."""

@@ -82,6 +82,11 @@ class Budget:
         return self._object_limit - self._object_bytes
 
     @property
+    def reread_bytes(self) -> int:
+        """Copies of ranges, which make way for a producer whose disk is full."""
+        return sum(extent.size for extent in self._resident[Keep.REREAD])
+
+    @property
     def most_room(self) -> int:
         """What workers could still take if every object left."""
         return self._object_limit - self.taken_bytes

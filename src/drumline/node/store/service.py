@@ -94,7 +94,7 @@ class StoreService:
         routes.add(m.ReadPlace, self._read)
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.CopyObjects, self._copy_objects)
-        routes.add(m.SpareRoom, self._spare_room)
+        routes.add(m.MeasureRoom, lambda *_: self._measure_room())
         routes.add(HasRoom, lambda _, request: self._space.has_room(request.size))
         routes.add(TimeLink, lambda _, request: self.link.time_to(request.store))
         routes.add(m.DeleteObjects, self._delete)
@@ -206,19 +206,17 @@ class StoreService:
                 return extent
         raise failure
 
-    async def _spare_disk_bytes(self) -> int:
-        try:
+    async def _measure_room(self) -> m.NodeRoom:
+        free = reserve = 0
+        with contextlib.suppress(OSError):
             disk = await off_loop(shutil.disk_usage, self._space.folder)
-        except OSError:
-            return 0
-        return max(disk.free - min(int(disk.total * DISK_RESERVE), self._capacity), 0)
-
-    async def _spare_room(self, _: Connection, __: m.SpareRoom) -> tuple[int, int]:
-        return self._space.budget.room_for_objects, await self._spare_disk_bytes()
+            free, reserve = disk.free, min(int(disk.total * DISK_RESERVE), self._capacity)
+        arena, kept = self._space.budget.room_for_objects, self._space.budget.reread_bytes
+        return m.NodeRoom(arena + kept + free, arena, max(free - reserve, 0))
 
     async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> int:
         self._check_caller(request.caller)
-        if not await self._spare_disk_bytes():
+        if not (await self._measure_room()).spare_disk:
             raise OutOfSpaceError("its disk is nearly full")
         wanted = [m.Range(request.source, name, 0, -1) for name in request.names]
         feeds_gang = any(client.pace.is_reading for client in self._clients)

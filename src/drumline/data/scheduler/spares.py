@@ -1,0 +1,90 @@
+"""What a full node gives up, and how little of it a repair makes again. No I/O. See journal/room.md."""
+
+import math
+from collections.abc import Callable, Collection, Iterator
+
+from drumline.data.scheduler.effects import Discard, GaveUp
+from drumline.data.scheduler.holdings import Holdings
+from drumline.data.scheduler.ready_queue import with_lineage
+from drumline.data.scheduler.stage import Stage, TaskId, Trim
+
+MOST_TRIMMED_SHARE = 1 / 2  # If a repair reads more of the maps, deleting them first would gain little.
+ROOM_FOR_WHOLE = 4  # With room for them so many times, dropped maps are made whole again.
+
+
+class Spares(Holdings):
+    """The scheduler's layer that makes room, out of what is kept only in case of a loss."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.nodes: Collection[str] = ()  # Those with slots.
+        self.leaving: Callable[[], Collection[str]] = (
+            tuple  # Nodes. The copies of their outputs are promised.
+        )
+
+    def give_up(self, nodes: Collection[str], size: float = math.inf, only_cheap: bool = False) -> None:
+        """Deletes what is cheapest to lose, until each node has room for so much."""
+        coming = list(with_lineage(self._to_be_made()))
+        needs = [stage.needs[task] for stage, task in coming]
+        read = {stage for each in needs for stage in (*each.whole, *(source for source, _ in each.tasks))}
+        latest_first = sorted(self._stages, key=lambda stage: -stage.serial)
+
+        def lacking() -> set[str]:
+            return {node for node in nodes if size == math.inf or not self.room.holds(node, size)}
+
+        self.drop_stashes([task for node in lacking() for task in self.stashes.on(node)])
+        for stage in (each for each in latest_first if each not in read):
+            for task in _held(stage, lacking()) if stage.is_lazy or stage.trim else ():
+                if stage.is_lazy or stage.is_trimmed(task):
+                    self.release(stage, task)
+        for node in lacking():
+            for stage, task in self.seconds_lost(node, self.leaving()):
+                if output := stage.outputs[task]:
+                    self.room.note_stored(node, -stage.stored_bytes(task))
+                    self._effects.append(Discard(node, stage, task, output))
+        spares = [] if only_cheap else [each for each in latest_first if each.is_spare and not each.is_lazy]
+        for stage in sorted(spares, key=read.__contains__):
+            if stage not in read or (
+                stage.object_bounds and _trim_for(stage, coming).share <= MOST_TRIMMED_SHARE
+            ):
+                self._drop(stage, [task for task in _held(stage, lacking()) if not stage.is_trimmed(task)])
+
+    def _drop(self, stage: Stage, tasks: list[int]) -> None:
+        if tasks and stage.object_bounds and not stage.trim:
+            self._effects.append(GaveUp(stage.holders[tasks[0]] or "", stage))
+            self._set_trim(stage, Trim())
+        for task in tasks:
+            self.release(stage, task)
+
+    def _widen(self, stage: Stage, reader: TaskId) -> None:
+        """For all that the demanded stages lack, since a gang asks for its lost rows a few at a time."""
+        unmade = (task for task in range(len(stage.needs)) if task in stage.missing or stage.is_trimmed(task))
+        if ROOM_FOR_WHOLE * stage.whole_bytes(unmade) < self.room.free_on(self.nodes) < math.inf:
+            return self._set_trim(stage, Trim(share=1))
+        lacked = [(each, task) for each, _ in self._demands.values() for task in each.missing]
+        trim = _trim_for(stage, list(with_lineage([reader, *self._attempts, *lacked])))
+        if stage.trim and not any(map(stage.is_trimmed, range(len(stage.needs)))):  # Its readers still wait.
+            trim = Trim(trim.buckets | stage.trim.buckets, max(trim.share, stage.trim.share))
+        self._set_trim(stage, trim)
+
+    def _set_trim(self, stage: Stage, trim: Trim) -> None:
+        """Trimmed outputs have other names, so nothing of the last trim may stay, even in a stash."""
+        for task in filter(stage.is_trimmed, range(len(stage.needs))):
+            self.release(stage, task)
+        self.drop_stashes([each for each in self.stashes.on() if stage in each[0].inputs])
+        stage.trim, self._queue = trim if trim.share < 1 else None, None
+
+
+def _held(stage: Stage, nodes: set[str]) -> Iterator[int]:
+    is_any = any(stage.bytes_on[node] for node in nodes)
+    return (task for task, holder in enumerate(stage.holders if is_any else ()) if holder in nodes)
+
+
+def _trim_for(maps: Stage, coming: list[TaskId]) -> Trim:
+    wanted, share = set[int](), 0.0
+    for needs in (stage.needs[task] for stage, task in coming if maps in stage.needs[task].whole):
+        if not (read := needs.buckets_of(maps)):
+            return Trim(share=1)
+        wanted.update(range(read.start, read.stop))
+        share += read.size / max(sum(span.stage.size for span in needs.spans), 1)
+    return Trim(frozenset(wanted), share)
