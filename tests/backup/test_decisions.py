@@ -27,13 +27,18 @@ class Backup:
     def __init__(self, is_begun=True):
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
         self.damaged, self.deleted, self.id = set(), [], secrets.token_hex(8) if is_begun else ""
-        self.keys, self.logs, self.url = set(), {}, "/backup"
+        self.keys, self.logs, self.url = {}, {}, "/backup"
 
     def listing(self):
         claims, copies = sorted(self.claims), list(self.copies.values())
         id = self.id or layout._id_of_older_backup(claims, copies)
-        files = layout.Backup(Files(self, id)).listing()
+        files = self.files(id).listing()
         return replace(files, claims=claims, copies=copies, deleted=self.deleted, lacks_id_file=not self.id)
+
+    def files(self, id=""):
+        files = layout.Backup(Files(self, id))
+        files.seal = Unsealed(self.keys)
+        return files
 
     def write(self, order, is_whole=True):
         folder, number = f"folder{next(self._numbers)}", int(order.run.id[1:])
@@ -46,23 +51,38 @@ class Backup:
         return sorted((copy.run, copy.version.step) for copy in self.copies.values())
 
 
+class Unsealed:
+    """Stands for the seal of the keys, since these clusters share no recovery key."""
+
+    def __init__(self, keys):
+        self._keys = keys
+
+    def find_key(self):
+        return True
+
+    def read(self, path):
+        return self._keys[path.removeprefix("keys/")]
+
+    def write(self, path, data):
+        self._keys[path.removeprefix("keys/")] = data
+
+
 class Files:
     """The keys and the jobs' logs of such a backup, as a `Place`."""
 
     def __init__(self, backup, id):
-        self.url, self._logs = backup.url, backup.logs
-        self._empty = dict.fromkeys([f"id/{id}", *(f"keys/{name}" for name in backup.keys)], b"")
-        self.read, self.delete, self._keys = self._logs.__getitem__, self._logs.pop, backup.keys
-
-    def write(self, path, data):
-        if path.startswith("keys/"):
-            self._keys.add(path.removeprefix("keys/"))
-        else:
-            self._logs[path] = data
+        self.url, self._logs, self._id, self._keys = backup.url, backup.logs, id, backup.keys
+        self.read, self.delete, self.write = self._logs.__getitem__, self._logs.pop, self._logs.__setitem__
 
     def sizes(self, folder):
-        files = (self._empty | self._logs).items()
-        return {path[len(folder) + 1 :]: len(data) for path, data in files if path.startswith(f"{folder}/")}
+        files = (
+            {f"id/{self._id}": b""} | {f"keys/{name}": code for name, code in self._keys.items()} | self._logs
+        )
+        return {
+            path[len(folder) + 1 :]: len(data)
+            for path, data in files.items()
+            if path.startswith(f"{folder}/")
+        }
 
 
 class Cluster(Bench):
@@ -93,8 +113,12 @@ class Cluster(Bench):
             if not self._log_order.done:
                 return
             order, self._log_order = self._log_order.result(), None
+            for number in range(1, getattr(order, "pieces", 1)):
+                order.changes |= self.send(messages.GetLogPiece(number)).result()
+            logs = LogFiles(Files(self.backup, self.backup.listing().id), self.token)
+            logs._backup.seal = Unsealed(self.backup.keys)
             try:
-                outcome = LogFiles(Files(self.backup, self.backup.listing().id), self.token).carry_out(order)
+                outcome = logs.carry_out(order)
             except Error as error:
                 outcome = LogFailed(str(error))
             self.send(messages.LogOrderDone(outcome))
@@ -112,7 +136,8 @@ class Cluster(Bench):
                 case messages.WriteId(id):
                     self.backup.id = id
                 case messages.WriteKeys(keys):
-                    self.backup.keys.update(keys)
+                    for name, exit_code in keys.items():
+                        self.backup.files().write_key(name, exit_code)
                 case messages.DeleteLogs(files):
                     for key, name in files:
                         del self.backup.logs[f"jobs/{key}/{name}"]

@@ -6,7 +6,14 @@ import pytest
 from drumline.control.jobs.jobs import ENDED_JOBS_KEPT
 from drumline.errors import ClusterUnavailableError, Error, GangRefusedError, ResumeError
 from drumline.protocol import control_messages as messages
-from drumline.protocol.status_messages import GetEvents, GetStatus
+from drumline.protocol.status_messages import (
+    GangProgress,
+    GetEvents,
+    GetStatus,
+    MemberStatus,
+    Progress,
+    ReportProgress,
+)
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -210,3 +217,15 @@ def test_an_unnamed_runs_checkpoint_outlasts_the_record_of_its_job(monkeypatch, 
         later.call(messages.CloseJob(later.caller, "finished"))
     assert any(node.copies for node in bench.nodes.values())
     assert bench.program().call(messages.FindCheckpoint(run.id, is_id=True)).artifact.step == 1
+
+
+def test_a_run_whose_end_is_unconfirmed_lists_no_members():
+    bench = Bench()
+    program, run = start(bench)
+    members = [MemberStatus(0, "n0"), MemberStatus(1, "n1")]
+    program.call(ReportProgress(program.caller, Progress(gangs=[GangProgress(run.id, members=members)])))
+    for node in bench.nodes.values():
+        node.is_slow = True
+    program.commit(run, 5, final=True)
+    [gang] = bench.status().gangs
+    assert (gang.state, gang.members) == ("running", [])

@@ -48,7 +48,7 @@ def opened(folder):
 
 @pytest.fixture
 def folder(plain):
-    upgrade(Folder(str(plain)), [TOKEN], print)
+    upgrade(Folder(str(plain)), [TOKEN], print, is_plain=True)
     return plain
 
 

@@ -83,7 +83,7 @@ def test_a_night_of_0_7_0_opens_whole_and_ends_by_the_upgrade_steps(make_cluster
     shutil.unpack_archive(HERE / "night-0.7.0.tar.gz", old := cluster.work / "old", filter="data")
     for name in "backup", "tables":
         (old / "work" / name).rename(cluster.work / name)
-    cluster.with_token(TOKEN).begin_backup(cluster.work / "backup", "upgrade")
+    cluster.with_token(TOKEN).begin_backup(cluster.work / "backup", "upgrade", "--from-0.7")
     if kept == "backup":
         up_with_kept_token(cluster, backup=cluster.work / "backup")
     else:

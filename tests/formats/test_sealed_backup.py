@@ -9,15 +9,16 @@ import itertools
 import shutil
 import tarfile
 import threading
+from functools import partial
 from pathlib import Path
 
 import pytest
 
+from drumline.backup import upgrade as upgrading
 from drumline.backup.job_logs import LogFiles
 from drumline.backup.layout import CLAIM, Backup
 from drumline.backup.places import Folder
 from drumline.backup.seal import Seal, recovery_key
-from drumline.backup.upgrade import upgrade
 from drumline.errors import DataLostError, Error
 from drumline.launch.folder import ClusterFolder
 from drumline.protocol.job_log_messages import TakeKey, WriteLog, log_secret
@@ -25,6 +26,7 @@ from drumline.system.encryption import unseal
 from tests.formats.kept import on_kept_processor
 
 TOKEN = b"made-up-token-of-release-0.7.0"
+upgrade = partial(upgrading.upgrade, is_plain=True)
 PLAIN, SEALED = "backup-1-0.7.0.tar.gz", "backup-2.tar.gz"
 PROGRAM = """
 import os, sys, time
@@ -74,7 +76,7 @@ def test_a_half_finished_run_resumes_with_its_bits_and_the_recovery_key_alone(ma
     options = "--nodes=2", "--slots=2", f"--backup={folder}"
     assert "backup upgrade" in old.cli("up", *options, check=False).stderr
     old.cli("down", check=False)
-    key = old.begin_backup(folder, "upgrade")
+    key = old.begin_backup(folder, "upgrade", "--from-0.7")
 
     assert "backup unlock" in new.cli("up", *options, check=False).stderr
     new.cli("down", check=False)
@@ -316,3 +318,30 @@ def test_a_log_under_an_old_token_is_not_believed_and_no_later_upgrade_seals_it(
         )
         upgrade(Folder(str(folder)), [b"new", TOKEN], print)
         assert "is damaged" in log_of(folder, recovery_key(b"new"))
+
+
+def test_plain_files_are_sealed_only_on_the_operators_word(tmp_path):
+    before = files_in(folder := unpacked(PLAIN, tmp_path))
+    with pytest.raises(Error, match=r"--from-0\.7"):
+        upgrading.upgrade(Folder(str(folder)), [TOKEN], print)
+    assert files_in(tmp_path) == before | {folder / "upgrade.lock": b""}
+
+
+def test_an_upgrade_leaves_no_unlocked_key_in_use(tmp_path):
+    expected, leaked = contents(folder := unpacked(SEALED, tmp_path)), recovery_key(TOKEN)
+    assert upgrade(Folder(str(folder)), [b"set by hand", leaked], print)
+    assert contents(folder, b"set by hand") == expected and not Seal(Folder(str(folder)), [leaked]).find_key()
+    assert not upgrade(Folder(str(folder)), [b"set by hand", leaked], print)
+
+
+def test_a_token_in_the_environment_is_changed_with_its_keys(make_cluster, tmp_path):
+    folder, cluster, leaked = unpacked(SEALED, tmp_path), make_cluster(up=False), recovery_key(TOKEN)
+    old = {"DRUMLINE_TOKEN": "made-up-old-token", "DRUMLINE_OLD_TOKEN": leaked.decode()}
+    assert leaked.decode() in cluster.cli("backup", "key", folder, env=old).stdout
+    new = cluster.cli("token", "--new", env=old).stdout.strip()
+    with pytest.raises(Error, match="backup upgrade"):
+        tokens = [new.encode(), *ClusterFolder(cluster.dir).old_tokens(), leaked]
+        Backup(Folder(str(folder)), tokens).checked_listing()
+    assert "has an old token" in cluster.cli("backup", "upgrade", folder, env=old, check=False).stderr
+    shown = cluster.cli("backup", "upgrade", folder, env=old | {"DRUMLINE_TOKEN": new}).stdout
+    assert recovery_key(new.encode()).decode() in shown and not Seal(Folder(str(folder)), [leaked]).find_key()

@@ -49,9 +49,9 @@ class Cluster:
         self.cli("up", *(f"--{name}={value}" for name, value in options.items()))
         return self
 
-    def begin_backup(self, place, how="init"):
+    def begin_backup(self, place, how="init", *options):
         """Returns the recovery key, or None if it was refused."""
-        if found := re.search(r"recovery-\w+", self.cli("backup", how, place, check=False).stdout):
+        if found := re.search(r"recovery-\w+", self.cli("backup", how, place, *options, check=False).stdout):
             RECOVERY_KEYS[str(place).rstrip("/")] = found[0]
         return found and found[0]
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from functools import cache, partial
 from typing import TypeVar, TypeVarTuple
@@ -16,7 +17,7 @@ from drumline.control.config import ControllerConfig
 from drumline.errors import DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupOrder, BackupProgress, RunHistory
-from drumline.protocol.job_log_messages import LogFailed, LogOrder, LogOutcome, WriteLog
+from drumline.protocol.job_log_messages import KeyFound, LogFailed, LogOrder, LogOutcome, WriteLog, in_pieces
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.node_messages import ArtifactPart, ListParts, Offer, ReadOffered
 from drumline.protocol.types import Artifact, NodeInfo
@@ -38,6 +39,8 @@ T = TypeVar("T")
 Ts = TypeVarTuple("Ts")
 
 RETRY_S = 1.0
+RUNS_PER_PAGE = 200
+WORK_PER_LISTING = 4  # Copies follow each other for so many times as long as the last listing took.
 
 
 class Agent:
@@ -63,24 +66,32 @@ class Agent:
         backup = Backup(place, self._tokens)
 
         @cache
-        def logs_of(backup_id: str) -> LogFiles:
-            backup.check_id(backup_id)
-            backup.seal.find_key()
-            return LogFiles(place, backup.seal.require_key())
+        def logs_under(key: bytes) -> LogFiles:
+            return LogFiles(place, key)
 
         def carry_out(order: LogOrder) -> LogOutcome:
-            if isinstance(order, WriteLog) and not order.files and backup.id() == order.backup_id:
+            if not (backup.seal.key and isinstance(order, WriteLog) and order.files):
+                backup.check_id(order.backup_id)
                 backup.seal.find_key()
-                backup.seal.keep_tokens()
-            return logs_of(order.backup_id).carry_out(order)
+                if isinstance(order, WriteLog):
+                    backup.seal.keep_tokens()
+            return logs_under(backup.seal.require_key()).carry_out(order)
 
         while True:
             order = await leader.call(messages.NextLogOrder())
+            if isinstance(order, WriteLog):
+                for number in range(1, order.pieces):
+                    order.changes |= await leader.call(messages.GetLogPiece(number))
             try:
                 outcome = await asyncio.to_thread(carry_out, order)
             except (Error, OSError) as error:
                 outcome = LogFailed(str(error) or repr(error))
+            if isinstance(outcome, KeyFound):
+                outcome.records, *others = in_pieces(outcome.records, len)
+                while others:
+                    await leader.call(messages.NoteLogPiece(others.pop()))
             await leader.call(messages.LogOrderDone(outcome))
+            del order, outcome  # Either may be large, and the next may be long in coming.
 
     async def _keep_runs(self) -> None:
         while True:
@@ -97,10 +108,15 @@ class Agent:
 
     async def _serve(self, leader: Connection, backup: Backup) -> None:
         while True:
-            if order := await leader.call(messages.NextBackupOrder(await self._do(backup.checked_listing))):
-                await self._carry_out(leader, backup, order)
-            else:
+            began_at = time.monotonic()
+            order = await leader.call(messages.NextBackupOrder(await self._do(backup.checked_listing)))
+            until = (now := time.monotonic()) + WORK_PER_LISTING * (now - began_at)
+            if not order:
                 await leader.call(messages.AwaitBackupWork())
+            while order:
+                await self._carry_out(leader, backup, order)
+                goes_on = isinstance(order, messages.WITHOUT_LISTING) and time.monotonic() < until
+                order = await leader.call(messages.NextBackupOrder(None)) if goes_on else None
 
     async def _carry_out(self, leader: Connection, backup: Backup, order: BackupOrder) -> None:
         match order:
@@ -109,11 +125,13 @@ class Agent:
             case messages.WriteId(id):
                 await self._do(backup.write_id, id)
             case messages.DescribeRuns(folders):
-                runs = {folder: (await self._do(backup.description, folder)).run for folder in folders}
-                await leader.call(messages.AdoptRuns(runs))
+                for start in range(0, max(len(folders), 1), RUNS_PER_PAGE):
+                    page = folders[start : (end := start + RUNS_PER_PAGE)]
+                    runs = {folder: await self._do(backup.described_run, folder) for folder in page}
+                    await leader.call(messages.AdoptRuns(runs, is_last=end >= len(folders)))
             case messages.WriteKeys(keys):
-                for key in keys:
-                    await self._do(backup.write_key, key)
+                for key, exit_code in keys.items():
+                    await self._do(backup.write_key, key, exit_code)
             case messages.DeleteLogs(files):
                 for key, name in files:
                     await self._do(backup.delete_log_file, key, name)

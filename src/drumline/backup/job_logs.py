@@ -1,7 +1,7 @@
 """The logs of keyed jobs, as docs/internals/formats-backup.md gives them. Every method blocks."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
 import msgspec
@@ -25,6 +25,7 @@ from drumline.protocol.job_log_messages import (
     SeriesPlace,
     TakeKey,
     WriteLog,
+    in_pieces,
     log_secret,
 )
 from drumline.system import encryption
@@ -39,7 +40,8 @@ class LogFiles:
 
     def __init__(self, place: Place, recovery_key: bytes) -> None:
         self._place, self._backup, self._secret = place, Backup(place), log_secret(recovery_key)
-        self._series = SeriesFiles(place, self._secret)
+        self._backup.seal.key = recovery_key
+        self._series = SeriesFiles(place, self._backup, self._secret)
 
     def carry_out(self, order: LogOrder) -> LogOutcome:
         self._backup.check_id(order.backup_id)  # Or it would write below a mount that has gone.
@@ -77,11 +79,16 @@ class LogFiles:
         return []
 
     def _find(self, order: TakeKey) -> KeyFound:
-        chain = list(_chain(self._files(order)))
+        chain = list(_chain(files := self._files(order)))
         if finished := self._finished(order):  # After the listing, since a log goes once its key is there.
-            return KeyFound(finished)
+            if None in finished.values():
+                return KeyFound(problem=f"{self._place.url}/keys/{min(finished)} is damaged")
+            return KeyFound(
+                list(finished), exit_codes={name: code for name, code in finished.items() if code}
+            )
         if not chain:
-            return KeyFound()
+            is_begun = any(each.round for each in files)
+            return KeyFound(problem="its cluster was lost before its log was whole" if is_begun else None)
         found = KeyFound(writer=chain[-1].writer, is_own=chain[-1].cluster == order.cluster)
         if chain[-1].work != order.work:
             found.problem = "it has another program, series or arguments"
@@ -98,11 +105,26 @@ class LogFiles:
         return found
 
     def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
-        parts = {(path := file.path(order.key)): self._place.read(path) for file in chain}
         records: dict[str, bytes | None] = {}
-        for opened in _opened(parts, [self._secret, *old_secret.split()]):
+        for opened in self._opened(
+            [file.path(order.key) for file in chain], [self._secret, *old_secret.split()]
+        ):
             records |= msgspec.msgpack.decode(opened, type=dict[str, bytes | None])
         return {name: record for name, record in records.items() if record is not None}
+
+    def _opened(self, paths: list[str], secrets: list[bytes]) -> Iterator[bytes]:
+        """Raises `InvalidToken` unless each was sealed for its path, or 0.7.0 wrote them all."""
+        is_old = False
+        for number, path in enumerate(paths):
+            opened = None if is_old else encryption.unseal(self._place.read(path), secrets, path)
+            if opened is None and number and not is_old:
+                raise InvalidToken
+            is_old = opened is None
+            yield (
+                MultiFernet(map(Fernet, secrets)).decrypt(self._place.read(path))
+                if opened is None
+                else opened
+            )
 
     def _write(self, order: WriteLog) -> LogWritten | KeyLost | LogAhead:
         before = self._files(order)
@@ -120,8 +142,9 @@ class LogFiles:
         else:
             return LogWritten({})
         # A part without changes comes last, so that the loss of any part with changes leaves a gap.
-        added = self._add(order, file, order.changes)
-        added |= self._add(order, file._replace(number=file.number + 1), {})
+        pieces = [order.changes] if order.files else in_pieces(order.changes, lambda each: len(each or b""))
+        added = self._add_all(order, file, pieces)
+        added |= self._add(order, file._replace(number=file.number + len(pieces)), {})
         if _is_passed(order, after := self._files(order)):
             return KeyLost()
         if (written := _names(_chain(after))) != order.files | added:
@@ -138,6 +161,20 @@ class LogFiles:
                 names |= self._read(order, [file]).keys()
         return bool(_calls_in(names) - _calls_in(order.changes))
 
+    def _add_all(
+        self, order: WriteLog, first: LogFile, pieces: list[dict[str, bytes | None]]
+    ) -> dict[str, int]:
+        """Until all of several are there, a mark lets the log before them count. The first comes last."""
+        mark = first._replace(number=-1).path(order.key)
+        added: dict[str, int] = {}
+        if len(pieces) > 1:
+            self._place.write(mark, b"")
+        for number, piece in reversed(list(enumerate(pieces, first.number))):
+            added |= self._add(order, first._replace(number=number), piece)
+        if len(pieces) > 1:
+            self._place.delete(mark)
+        return added
+
     def _add(self, order: WriteLog, file: LogFile, changes: dict[str, bytes | None]) -> dict[str, int]:
         sealed = encryption.seal(msgspec.msgpack.encode(changes), self._secret, file.path(order.key))
         self._place.write(file.path(order.key), sealed)
@@ -147,21 +184,14 @@ class LogFiles:
         sizes = self._place.sizes(f"jobs/{order.key}")
         return {file: size for name, size in sizes.items() if (file := LogFile.named(name))}
 
-    def _finished(self, order: LogOrder) -> list[str]:
-        return [name for name in self._backup.finished_keys() if name.startswith(order.key)]
-
-
-def _opened(parts: dict[str, bytes], secrets: list[bytes]) -> list[bytes]:
-    """Raises `InvalidToken` unless each was sealed for its path, or 0.7.0 wrote them all."""
-    opened = [data for path, part in parts.items() if (data := encryption.unseal(part, secrets, path))]
-    if len(opened) == len(parts):
-        return opened
-    return list(map(MultiFernet(map(Fernet, secrets)).decrypt, parts.values()))
+    def _finished(self, order: LogOrder) -> dict[str, int | None]:
+        return self._backup.finished_keys(order.key)
 
 
 def _chain(files: dict[LogFile, int]) -> dict[LogFile, int]:
     """The parts of the newest log, in order."""
-    parts = sorted(each for each in files if each.round)
+    drafts = {each.series for each in files if each.number < 0}
+    parts = sorted(each for each in files if each.round and each.series not in drafts)
     return {each: files[each] for each in parts if each.series == parts[-1].series}
 
 

@@ -11,11 +11,21 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from drumline.backup.places import Place
 from drumline.backup.seal import FORMAT_MARK, Seal
 from drumline.errors import DataLostError, Error
-from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, RunCopy, RunDescription, RunVersion
+from drumline.protocol.backup_messages import (
+    UNCLAIMED,
+    BackupListing,
+    RunCopy,
+    RunDescription,
+    RunHistory,
+    RunOutcome,
+    RunVersion,
+)
+from drumline.protocol.status_messages import GangProgress
 from drumline.storage.artifact_client import digest_of
 from drumline.system.durable import Versioned
 from drumline.system.encryption import SEAL_BYTES
@@ -30,7 +40,7 @@ _DESCRIPTION = re.compile(r"run-(\d+)")
 _PACK = re.compile(r"pack-\d+")
 _RANK = re.compile(r"rank-(\d+\.\d+)")
 _DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
-_LOG_FILE = re.compile(r"(\d+)-(\w+)-([0-9a-f]{24})(?:\.term(\d+)\.round(\d+)\.part(\d+)\.r(\d+))?")
+_LOG_FILE = re.compile(r"(\d+)-(\w+)-([0-9a-f]{24})(?:\.term(\d+)\.round(\d+)\.part(-1|\d+)\.r(\d+))?")
 _BEGUN, _UNFINISHED = "begun", "unfinished"
 _OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_RANK.pattern}|{_BEGUN}|{_UNFINISHED})(\.new)?")
 
@@ -59,7 +69,7 @@ class LogFile(NamedTuple):
     work: str
     term: int = 0
     round: int = 0
-    number: int = 0
+    number: int = 0  # -1 marks a log whose first pieces are still being written.
     runs: int = 0
 
     @classmethod
@@ -90,6 +100,7 @@ class Backup:
     def __init__(self, place: Place, tokens: Sequence[bytes] = ()) -> None:
         self._place, self.seal = place, Seal(place, tokens)
         self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
+        self._exit_codes: dict[tuple[str, int], int] = {}  # Of the keys that were read, by name and size.
 
     def claims(self) -> list[tuple[int, str]]:
         claims = [claim for name in self._place.sizes("clusters") if (claim := CLAIM.fullmatch(name))]
@@ -147,9 +158,11 @@ class Backup:
             if file := LogFile.named(name):
                 logs.setdefault(key, {})[name], last_run = size, max(last_run, file.runs)
         keys, ids = self.finished_keys(), self._ids()
+        sound = {name: code for name, code in keys.items() if code is not None}
+        codes = {name: code for name, code in sound.items() if code}
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
         id = min(ids, default=_id_of_older_backup(claims, copies))
-        return BackupListing(claims, copies, deleted, keys, id, not ids, logs, last_run)
+        return BackupListing(claims, copies, deleted, set(sound), id, not ids, logs, last_run, codes)
 
     def checked_listing(self) -> BackupListing:
         """Raises unless the backup is sealed under a key of this cluster, or the place holds none."""
@@ -168,8 +181,18 @@ class Backup:
     def _ids(self) -> list[str]:
         return list(filter(_ID.fullmatch, self._place.sizes("id")))
 
-    def finished_keys(self) -> set[str]:
-        return set(filter(_KEY.fullmatch, self._place.sizes("keys")))
+    def finished_keys(self, prefix: str = "") -> dict[str, int | None]:
+        """Each with its exit code, or None if its file is damaged. 0.8.0 wrote empty ones."""
+        sizes = self._place.sizes("keys")
+        names = (name for name in sizes if name.startswith(prefix) and _KEY.fullmatch(name))
+        return {name: self._exit_code(name, sizes[name]) if sizes[name] else 0 for name in names}
+
+    def _exit_code(self, name: str, size: int) -> int | None:
+        if (name, size) not in self._exit_codes:
+            if (text := self.seal.read(f"keys/{name}")) is None:
+                return None
+            self._exit_codes[name, size] = int(text)
+        return self._exit_codes[name, size]
 
     def delete_log_file(self, key: str, name: str) -> None:
         self._place.delete(f"jobs/{key}/{name}")
@@ -196,8 +219,9 @@ class Backup:
             raise self.damage(folder, f"{name} does not match its seal")
         return data
 
-    def write_key(self, name: str) -> None:
-        self._place.write(f"keys/{name}", b"")
+    def write_key(self, name: str, exit_code: int = 0) -> None:
+        self.seal.write(f"keys/{name}", b"%d" % exit_code)
+        self._exit_codes = {read: code for read, code in self._exit_codes.items() if read[0] != name}
 
     def begin(self, folder: str) -> None:
         """A folder with only the second mark was completed, whatever else it has lost. 0.4.0 wrote none."""
@@ -251,6 +275,17 @@ class Backup:
         text = self._checked_text(folder, name)
         self._check_version(msgspec.json.decode(text, type=Versioned).version)
         return msgspec.json.decode(text, type=StoredRun)
+
+    def described_run(self, folder: str) -> RunDescription:
+        stored = self.description(folder)
+        if (run := stored.run).outcome:
+            return run
+        progress, history = GangProgress(run.id), bytearray()
+        with contextlib.suppress(DamagedCopyError):  # Whoever uses the run is told.
+            for chunk in self.checked_chunks(folder, replace(stored, parts=[])):
+                history += chunk
+            progress.metrics = msgspec.msgpack.decode(history, type=RunHistory).metrics.latest()
+        return replace(run, outcome=msgspec.msgpack.encode(RunOutcome(run.params, progress)))
 
     def delete(self, folder: str) -> None:
         """In the reverse order of writing, so that what an interruption leaves is not taken for damage."""

@@ -32,11 +32,11 @@ class Folder:
             if not isinstance(error, FileNotFoundError):
                 raise error
 
-        top = self._root / folder
+        top = str(self._root / folder)
         while True:  # A file that goes meanwhile may have been renamed, so it is not just left out.
-            paths = (Path(parent, name) for parent, _, names in os.walk(top, onerror=fail) for name in names)
+            paths = (f"{parent}/{name}" for parent, _, names in os.walk(top, onerror=fail) for name in names)
             try:
-                return {str(path.relative_to(top)): path.stat().st_size for path in paths}
+                return {path[len(top) + 1 :]: os.stat(path).st_size for path in paths}
             except FileNotFoundError as error:
                 if os.path.islink(error.filename):
                     raise

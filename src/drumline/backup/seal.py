@@ -34,10 +34,8 @@ class Seal:
     """
 
     def __init__(self, place: Place, tokens: Sequence[bytes]) -> None:
-        self._place, self._keys = (
-            place,
-            [*map(recovery_key, tokens[:1]), *filter(RECOVERY_KEY.fullmatch, tokens)],
-        )
+        unlocked = (each for each in filter(RECOVERY_KEY.fullmatch, tokens) if RETIRED + each not in tokens)
+        self._place, self._keys = place, [*map(recovery_key, tokens[:1]), *unlocked]
         self._tokens = [token for token in tokens if not RECOVERY_KEY.fullmatch(token.removeprefix(RETIRED))]
         self.key: bytes | None = None
         self._names: dict[str, int] = {}  # In `seal/`, when the key was found.
@@ -92,7 +90,10 @@ class Seal:
                 f"`drumline backup upgrade {url}`. Otherwise give it the backup's recovery key with "
                 f"`drumline backup unlock {url}`"
             )
-        raise Error(f"{url} is not sealed. If 0.7.0 or earlier wrote it, run `drumline backup upgrade {url}`")
+        raise Error(
+            f"{url} is not sealed. If the last release to write it was 0.7.0 or earlier, run "
+            f"`drumline backup upgrade --from-0.7 {url}`. If not, do not trust its files"
+        )
 
     def check_usable(self) -> None:
         self.require_key()

@@ -13,14 +13,14 @@ _ENTRY = re.compile(r"(\d+)-([0-9a-f]{24})")
 class SeriesFiles:
     """A key's entry is written before its job does anything, and counts until the key is closed."""
 
-    def __init__(self, place: Place, secret: bytes) -> None:
-        self._place, self._secret = place, secret
+    def __init__(self, place: Place, backup: Backup, secret: bytes) -> None:
+        self._place, self._backup, self._secret = place, backup, secret
 
     def open_keys(self, series: str) -> dict[str, str]:
         """Each one's file, oldest first."""
         entries = self._entries(series)
-        closed = {name.partition("-")[0] for name in Backup(self._place).finished_keys()}
-        for key in entries.keys() & closed:
+        finished = self._backup.finished_keys().items()
+        for key in entries.keys() & {name.partition("-")[0] for name, code in finished if code is not None}:
             self._place.delete(entries.pop(key))
         return entries
 

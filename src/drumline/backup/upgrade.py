@@ -12,28 +12,35 @@ from drumline.errors import Error
 from drumline.protocol.job_log_messages import log_secret
 from drumline.system import encryption
 
-_DATA = re.compile(r"[^/]+/(?:pack|run)-\d+(\.new)?")
+_DATA = re.compile(r"(?:runs/[^/]+/(?:pack|run)-\d+|keys/[0-9a-f-]+)(\.new)?")
 _LOG = re.compile(r"jobs/.+\.part\d+\.r\d+|series/.+-[0-9a-f]{24}")
 _PLAIN = b""  # In place of an old key.
 
 
-def upgrade(place: Place, tokens: Sequence[bytes], show_key: Callable[[bytes], None]) -> None:
-    """A backup that the cluster can use is left as it is: any other file in it may be anyone's."""
+def upgrade(
+    place: Place, tokens: Sequence[bytes], show_key: Callable[[bytes], None], is_plain: bool = False
+) -> bool:
+    """Seal it under the first token's own key. Returns False if it was so already, and is left as it is.
+
+    A plain file may be anyone's, so none is sealed unless the operator has said that the backup `is_plain`.
+    """
     backup = Backup(place, tokens)
     if not backup.listing().id:
         raise Error(f"{place.url} holds no backup")
     with _alone_in(place):
         seal, old = backup.seal, Seal(place, list(map(recovery_key, tokens)))
-        if seal.find_key():
+        if seal.find_key() and seal.key == recovery_key(tokens[0]):
             seal.begin(show_key)
             if not seal.is_upgrading:
-                return
+                return False
         elif old.find_key():
             sources = [old.require_key(), *(_sources(place, old) if old.is_upgrading else [])]
             seal.key = recovery_key(tokens[0])
             seal.begin(show_key)
             seal.write(UPGRADING, b"\n".join(sources))
         else:
+            if not is_plain:
+                seal.require_key()
             seal.begin(show_key)
             seal.write(UPGRADING, _PLAIN)
         sources = _sources(place, seal)
@@ -44,6 +51,7 @@ def upgrade(place: Place, tokens: Sequence[bytes], show_key: Callable[[bytes], N
         _seal_runs(place, seal, old_keys, _PLAIN in sources)
         _seal_logs(place, seal, old_keys, _PLAIN in sources)
         place.delete(UPGRADING)
+    return True
 
 
 def _sources(place: Place, seal: Seal) -> list[bytes]:
@@ -54,16 +62,15 @@ def _sources(place: Place, seal: Seal) -> list[bytes]:
 
 
 def _seal_runs(place: Place, seal: Seal, old_keys: list[bytes], was_plain: bool) -> None:
-    for name in place.sizes("runs"):
-        if match := _DATA.fullmatch(name):
-            path = f"runs/{name}"
+    for path in (f"{top}/{name}" for top in ("runs", "keys") for name in place.sizes(top)):
+        if match := _DATA.fullmatch(path):
             if match[1]:
                 place.delete(path)
             # It is read once, since another upgrade may seal it meanwhile.
             elif seal.opened(path, data := place.read(path)) is None:
                 if (opened := encryption.unseal(data, old_keys, path)) is not None:
                     seal.write(path, opened)
-                elif was_plain:
+                elif was_plain and path.startswith("runs/"):
                     seal.write(path, data)
 
 

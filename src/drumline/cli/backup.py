@@ -6,13 +6,13 @@ import sys
 from pathlib import Path
 from typing import Annotated
 
-from typer import Argument
+from typer import Argument, Option
 
 from drumline.backup import upgrade as upgrading
 from drumline.backup.layout import Backup
 from drumline.backup.places import Place, place_at
-from drumline.backup.seal import RECOVERY_VARIABLE, Seal
-from drumline.cli.common import Dir, ask
+from drumline.backup.seal import RECOVERY_VARIABLE, Seal, recovery_key
+from drumline.cli.common import Dir, ask, is_running
 from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
@@ -30,16 +30,45 @@ def init(place: Where, dir: Dir = None) -> None:
     print(f"{found.url} is a new backup. Give it with --backup to the cluster whose token is in {where}.")
 
 
-def upgrade(place: Where, dir: Dir = None) -> None:
-    """Seal a backup of 0.7.0 or of an old token, and print its recovery key. Stop its clusters first."""
+def upgrade(
+    place: Where,
+    is_plain: Annotated[
+        bool, Option("--from-0.7", help="0.7.0 or earlier wrote it, so its plain files are to be trusted.")
+    ] = False,
+    dir: Dir = None,
+) -> None:
+    """Seal a backup under this cluster's token, and print its new recovery key. Stop its clusters first."""
     folder = ClusterFolder(dir)
+    found, tokens = _place(place, folder), _present_tokens(folder)
+    if (
+        is_running(folder)
+        and (seal := Seal(found, tokens)).find_key()
+        and seal.key != recovery_key(tokens[0])
+    ):
+        raise LaunchError(
+            "this would replace the recovery key, so first stop the cluster. "
+            f"To see the key, run `drumline backup key {found.url}`"
+        )
+    if upgrading.upgrade(found, tokens, _show_key, is_plain):
+        print(f"{found.url} is sealed. No earlier recovery key opens it.")
+    else:
+        print(f"{found.url} is sealed under that key already. For another, first run `drumline token --new`.")
+
+
+def key(place: Where, dir: Dir = None) -> None:
+    """Print a backup's recovery key again."""
+    folder = ClusterFolder(dir)
+    (seal := Seal(_place(place, folder), _present_tokens(folder))).find_key()
+    _show_key(seal.require_key())
+
+
+def _present_tokens(folder: ClusterFolder) -> list[bytes]:
     if not (given_token() or folder.token_file.exists()):
         raise LaunchError(
             f"the cluster's token is needed, in {folder.token_file} or $DRUMLINE_TOKEN. "
             "If it is lost, make the new cluster's with `drumline token`"
         )
-    upgrading.upgrade(found := _place(place, folder), _tokens_to_seal_with(folder), _show_key)
-    print(f"{found.url} is sealed.")
+    return _tokens_to_seal_with(folder)
 
 
 def unlock(place: Where, dir: Dir = None) -> None:
@@ -63,6 +92,12 @@ def _tokens_to_seal_with(folder: ClusterFolder) -> list[bytes]:
     if not (token := given_token()):
         with folder.locked():
             token = folder.ensure_token()
+    elif (
+        folder.token_file.exists()
+        and token != folder.read_token()
+        and os.fsencode(token) in folder.old_tokens()
+    ):
+        raise LaunchError(f"$DRUMLINE_TOKEN has an old token. Give it the one in {folder.token_file}")
     return [os.fsencode(token), *folder.old_tokens()]
 
 

@@ -11,6 +11,8 @@ import typer
 
 from drumline.errors import ClusterUnavailableError
 from drumline.launch.discovery import Endpoint, find_cluster
+from drumline.launch.folder import ClusterFolder
+from drumline.launch.processes import Daemon
 from drumline.protocol.leader_link import LeaderLink
 from drumline.rpc.frames import R, Request
 from drumline.rpc.pool import ConnectionPool
@@ -35,6 +37,10 @@ Dir = Annotated[
     ),
 ]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
+
+
+def is_running(folder: ClusterFolder) -> bool:
+    return any(map(Daemon.running_from, folder.path.glob("run/*.pid")))
 
 
 def endpoint_of(dir: Path | None) -> Endpoint:

@@ -1,18 +1,16 @@
 """Commands for a cluster that spans hosts."""
 
-import os
 from typing import Annotated
 
 from typer import Argument, Option
 
 from drumline.cli.cluster import Backup, Memory, Slots
-from drumline.cli.common import Dir, ask
+from drumline.cli.common import Dir, ask, is_running
 from drumline.launch import hosts
 from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import Sizing
-from drumline.launch.processes import Daemon
 from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.handshake import UNENCRYPTED_PREFIX, opts_out
 
@@ -94,11 +92,9 @@ def token(
     folder, prefix = ClusterFolder(dir), UNENCRYPTED_PREFIX if unencrypted else ""
     with folder.locked():
         if new:
-            if any(map(Daemon.running_from, folder.path.glob("run/*.pid"))):
+            if is_running(folder):
                 raise LaunchError("the cluster is running. First stop it, with `drumline down`")
-            if given_token() and not folder.token_file.exists():
-                folder.keep_old_tokens([os.fsencode(given_token())])
-            folder.replace_token(prefix)
+            folder.replace_token(prefix, given_token())
         token = folder.ensure_token(prefix)
     if unencrypted and not opts_out(token.encode()):
         raise LaunchError(

@@ -64,7 +64,8 @@ async def await_notices(client: ClusterClient, is_own: Callable[[JobStatus], boo
         async with asyncio.timeout(NOTICE_WAIT_S):
             async for _ in every(NOTICE_POLL_S):
                 if not any(
-                    job.unsent_notices and is_own(job) for job in (await client.ask(GetStatus())).jobs
+                    job.unsent_notices and is_own(job)
+                    for job in (await client.ask(GetStatus(only_jobs=True))).jobs
                 ):
                     return
 

@@ -25,7 +25,7 @@ from drumline.control.machine.controller import TICK_S, Controller
 from drumline.control.machine.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
 from drumline.control.records.sealed import opened, sealed
-from drumline.errors import ClusterUnavailableError
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import (
     backup_messages,
     call_messages,
@@ -246,12 +246,19 @@ class ControllerServer:
                 continue
             peer = effect.call.peer if isinstance(effect, Reply | Refuse) else effect.peer
             if link := self._links.get(peer):
-                self._send(link, effect)
+                try:
+                    self._send(link, effect)
+                except Error:
+                    log.exception("a message is too large, so its peer must connect again")
+                    link.abort()
 
     def _send(self, link: Connection, effect: effects.Effect) -> None:
         match effect:
             case Reply(call, value):
-                link.reply(call.id, value)
+                try:
+                    link.reply(call.id, value)
+                except Exception as error:  # It cannot be encoded, or is too large. Only its asker suffers.
+                    link.refuse(call.id, error)
             case Refuse(call, error):
                 link.refuse(call.id, error)
             case effects.Notify(_, request) if link.closed or link.unsent_bytes < MAX_UNSENT_BYTES:

@@ -5,7 +5,7 @@ import fcntl
 import os
 import re
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -98,7 +98,7 @@ class ClusterFolder:
 
     def ensure_token(self, prefix: str = "") -> str:
         if not self.token_file.exists():
-            self.replace_token(prefix)
+            self._make_token(prefix)
         return self.read_token()
 
     def old_tokens(self) -> list[bytes]:
@@ -110,15 +110,21 @@ class ClusterFolder:
         tokens = self.old_tokens()
         return {KEPT_TOKEN_VARIABLE: os.fsdecode(b"\n".join(tokens))} if tokens else {}
 
-    def replace_token(self, prefix: str) -> None:
-        """The old one is kept first, so that no kill loses it."""
-        if self.token_file.exists():
-            kept = (RETIRED + each if RECOVERY_KEY.fullmatch(each) else each for each in self.old_tokens())
-            self._write_old_tokens([self.read_token().encode(), *kept])
+    def replace_token(self, prefix: str, given: str = "") -> None:
+        """The old one is kept first, so that no kill loses it. Every recovery key goes out of use with it."""
+        last = [given, self.read_token() if self.token_file.exists() else ""]
+        kept = (RETIRED + each if RECOVERY_KEY.fullmatch(each) else each for each in self.old_tokens())
+        if old := [*map(os.fsencode, filter(None, last)), *kept]:
+            self._write_old_tokens(old)
+        self._make_token(prefix)
+
+    def _make_token(self, prefix: str) -> None:
         replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
 
-    def keep_old_tokens(self, tokens: Iterable[bytes]) -> None:
-        self._write_old_tokens([*tokens, *self.old_tokens()])
+    def keep_old_tokens(self, tokens: list[bytes]) -> None:
+        """A recovery key among them is in use again."""
+        kept = (each for each in self.old_tokens() if each.removeprefix(RETIRED) not in tokens)
+        self._write_old_tokens([*tokens, *kept])
 
     def _write_old_tokens(self, tokens: list[bytes]) -> None:
         replace_file(self.old_tokens_file, b"".join(line + b"\n" for line in dict.fromkeys(tokens)))

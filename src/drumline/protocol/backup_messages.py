@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from drumline.protocol.job_log_messages import LogOrder, LogOutcome
 from drumline.protocol.metric_history import MetricHistory
+from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact, NodeInfo, Params
 from drumline.rpc.frames import Request
 
@@ -42,10 +43,20 @@ class BackupListing(Struct, frozen=True):
     lacks_id_file: bool = False  # An earlier release began it, and its id is taken from its first claim.
     logs: dict[str, dict[str, int]] = {}  # The files of unfinished jobs, with their sizes, by key.
     last_logged_run: int = 0  # No log holds a higher id.
+    exit_codes: dict[str, int] = {}  # Of the finished keys whose jobs did not exit with 0.
+
+
+class RunOutcome(Struct, frozen=True):
+    """What `status` shows of a run. It is stored as MessagePack, since JSON has no infinity."""
+
+    params: Params
+    progress: GangProgress
+    error: str | None = None
+    cancelled: bool = False
 
 
 class RunDescription(Struct, frozen=True):
-    """What a new cluster needs of a run. It is stored, and has no text but name, terms and params."""
+    """What a new cluster needs of a run. It is stored."""
 
     id: str
     name: str
@@ -61,7 +72,8 @@ class RunDescription(Struct, frozen=True):
     ranked_at: float = 0  # Release 0.4.0 ordered a name's runs by their ids.
     ended_at: float | None = None  # 0.6.0 kept none.
     key: str = ""  # The digest of its job's key, if that was unfinished.
-    params: Params = {}
+    params: Params = {}  # Only 0.8.0 kept them here.
+    outcome: bytes = b""  # A `RunOutcome`. 0.8.0 kept none, so the agent makes it from the run's history.
 
 
 class RunHistory(Struct, frozen=True):
@@ -108,7 +120,7 @@ class CheckCopy(Struct, tag=True):
 
 
 class WriteKeys(Struct, tag=True):
-    keys: list[str]
+    keys: dict[str, int]  # Each with its exit code.
 
 
 class DeleteLogs(Struct, tag=True):
@@ -132,12 +144,16 @@ BackupOrder = (
     | WriteId
     | DeleteLogs
 )
+WITHOUT_LISTING = WriteCopy, CheckCopy  # These may follow each other on one listing.
 
 
 class NextBackupOrder(Request[BackupOrder | None], id=1501):
-    """Brings a fresh listing, which is the only proof that a copy has been made. The last order is over."""
+    """Brings a fresh listing, which is the only proof that a copy has been made. The last order is over.
 
-    listing: BackupListing
+    Without a listing, None means that it is time for one.
+    """
+
+    listing: BackupListing | None
 
 
 class AwaitBackupWork(Request[None], id=1502):
@@ -148,6 +164,7 @@ class AdoptRuns(Request[None], id=1503):
     """The answer to `DescribeRuns`."""
 
     runs: dict[str, RunDescription]  # By folder.
+    is_last: bool = True  # Of the answer's pages.
 
 
 class CopyRestored(Request[None], id=1504):
@@ -220,3 +237,15 @@ class NextLogOrder(Request[LogOrder], id=1522):
 
 class LogOrderDone(Request[None], id=1523):
     outcome: LogOutcome
+
+
+class GetLogPiece(Request[dict[str, bytes | None]], id=1524):
+    """Of the `WriteLog` that is under way."""
+
+    number: int
+
+
+class NoteLogPiece(Request[None], id=1525):
+    """Records that belong to the next `KeyFound`."""
+
+    records: dict[str, bytes]

@@ -21,6 +21,16 @@ ExitMeaning = Literal["sequel", "stop"]
 class KeyFinishedError(Error):
     """Answers a `Submit` whose key's job finished long ago, or on the cluster that wrote the backup."""
 
+    @classmethod
+    def of(cls, key: str, exit_code: int) -> "KeyFinishedError":
+        code = f". It was stopped with exit code {exit_code}" if exit_code else ""
+        return cls(f"a job with the key {key!r} has finished, and its output is gone{code}")
+
+    @property
+    def exit_code(self) -> int:
+        """Only an error's text crosses a connection."""
+        return int(match[1]) if (match := re.search(r"exit code (-?\d+)$", str(self))) else 0
+
 
 class SeriesStuckError(Error):
     """Answers a `Submit` that would go past an unfinished key of its series."""

@@ -2,8 +2,27 @@
 
 import base64
 import hmac
+from collections.abc import Callable, Mapping
+from typing import TypeVar
 
 from msgspec import Struct
+
+T = TypeVar("T")
+
+PIECE_BYTES = 8 * 2**20
+
+
+def in_pieces(records: Mapping[str, T], size_of: Callable[[T], int]) -> list[dict[str, T]]:
+    """A log travels, and is stored, in pieces of about `PIECE_BYTES`. There is at least one."""
+    pieces: list[dict[str, T]] = [{}]
+    size = 0
+    for name, record in records.items():
+        if size >= PIECE_BYTES:
+            pieces.append({})
+            size = 0
+        pieces[-1][name] = record
+        size += len(name) + size_of(record)
+    return pieces
 
 
 def log_secret(token: bytes) -> bytes:
@@ -47,6 +66,7 @@ class WriteLog(_LogOrder):
     files: dict[str, int]  # With sizes: those that the changes add to. Without any, they are the whole log.
     changes: dict[str, bytes | None]  # To the controller's records.
     place: SeriesPlace | None = None
+    pieces: int = 1  # `changes` is the first, and `GetLogPiece` gives the others.
 
 
 class KeyFound(Struct, tag=True):
@@ -56,6 +76,7 @@ class KeyFound(Struct, tag=True):
     is_own: bool = False
     problem: str | None = None  # Why no job can go on from that log.
     behind: list[str] = []  # The unfinished keys before it in its series. With any, it only has its place.
+    exit_codes: dict[str, int] = {}  # As in `BackupListing`.
 
 
 class LogWritten(Struct, tag=True):

@@ -236,7 +236,7 @@ class Status(Struct):
     gangs: list[GangStatus]
     slots_wanted: int = 0  # By all jobs, including those that they hold.
     unlisted_nodes: int = 0  # Dead for longest.
-    unlisted_gangs: int = 0  # The oldest, of jobs that are forgotten.
+    unlisted_gangs: int = 0  # The oldest, of jobs that have ended.
 
 
 WANT_REPEAT_S = 0.5
@@ -252,6 +252,7 @@ class WantSlots(Request[None], id=430):
 
 class GetStatus(Request[Status], id=403):
     is_whole: bool = False  # Else its size does not grow with the cluster's past.
+    only_jobs: bool = False  # With the nodes. It lists no run, and no node as spare.
 
 
 class Event(Struct):

@@ -2,8 +2,9 @@
 
 from msgspec.structs import replace
 
+from drumline.control.backup.backups import NO_JOB
 from drumline.control.machine import schema
-from drumline.control.machine.schema import CallRecord, JobRecord, RunRecord
+from drumline.control.machine.schema import CallRecord, JobRecord, ProgressRecord, RunRecord, number_of
 from drumline.control.machine.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import KeyFound
@@ -13,10 +14,12 @@ from drumline.protocol.types import Program
 def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) -> None:
     """Raises `Error`, and changes nothing, if a retry could do finished work again."""
     own = state.jobs.with_key(key)
-    if not found.writer or (own and found.is_own and not own.record.may_lack_calls):
+    if own and (found.is_own or not found.writer) and not own.record.may_lack_calls:
         return
     if found.problem:
         raise _refusal(key, found.problem)
+    if not found.writer:
+        return
     (logged,), runs = schema.load(found.records, JobRecord), schema.load(found.records, RunRecord)
     if own and own.record.nonce != logged.nonce and state.calls.indices(own.record.id):
         raise _refusal(key, f"job {own.record.id} of this cluster has done other work under that key")
@@ -26,9 +29,14 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
 
     id = own.record.id if own else state.jobs.new_id()
     state.calls.adopt(id, schema.load(found.records, CallRecord))
+    outcomes = {each.id: each.progress for each in schema.load(found.records, ProgressRecord)}
     for run in runs:
-        if not (record := _present_record(state, run)):
-            continue  # Its call begins a new run, as after a deletion.
+        if not (record := _present_record(state, run)):  # Its call begins a new run, as after a deletion.
+            if run.id in outcomes and run.id not in state.runs.all:  # A later step may compare its metrics.
+                shown = replace(run, job=NO_JOB, index=number_of(run.id), parent=id, deleted=True)
+                shown.settle_on(None)
+                state.runs.adopt(shown, outcomes[run.id])
+            continue
         if run.job == logged.id:
             state.runs.give_to_job(record, id, run.index)
         else:
@@ -57,7 +65,7 @@ def _was_superseded(state: ClusterState, run: RunRecord) -> bool:
     """Trained again, it could start from a later model, or take that one's place."""
     if run.name is None or run.state != "finished" or not run.saved or _present_record(state, run):
         return False
-    named = (gang.record for gang in state.runs.all.values() if gang.record.name == run.name)
+    named = (gang.record for gang in state.runs.all.named(run.name))
     return any(each.saved and each.ranked_at > run.ranked_at for each in named)
 
 

@@ -1,13 +1,15 @@
 """Decides what the backup holds, and when a run comes back from it. The backup agent does the copying."""
 
+import itertools
 import math
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
-from drumline.control.backup.claim import ADVICE, Claim, new_record, recognise, with_lost_id
-from drumline.control.backup.contents import Contents, by_name, version_of, wanted_of
+from drumline.control.backup.claim import ADVICE, Adoptions, Claim, new_record, recognise, with_lost_id
+from drumline.control.backup.contents import Contents, version_of, wanted_of
 from drumline.control.backup.failures import RETRY_S, Failures
 from drumline.control.jobs.keys import digests_of
 from drumline.control.machine import schema
@@ -23,6 +25,8 @@ from drumline.protocol.types import Artifact
 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
+NAMES_AT_ONCE = 32  # A look takes so many that have changed, and as many of all the rest in turn.
+LOOKS_AT_ONCE = 4
 NO_JOB = "-"
 OLD_COPIES, KEYS, ID = "old copies", "keys", "id"
 STRAY = "is of no run that this cluster knows, and is left alone"
@@ -49,13 +53,14 @@ class Backups:
         record = next(iter(schema.load(stored, BackupRecord)), None)
         self.record: BackupRecord | None = record if record and record.place else None
         self._left: BackupRecord | None = None if self.record else record
+        self._adopted = Adoptions(state, stored, record)
         self.view: View | None = None
         self.refusal: str | None = None  # Why this cluster must not use the backup.
         self.wants_claim = self.wants_listing = False
         self.listed_at = -math.inf
         self.listings = self._listings_wanted = 0
         self._is_agent_idle = False  # It will not list the backup until it is told to.
-        self._checked = 0, 0
+        self._unsurveyed: list[str] = []  # Names.
         self._copied_at: dict[str, float] = {}
         self._verified_at: dict[str, float] = {}  # By folder.
         self._damaged: set[str] = set()  # Folders.
@@ -63,9 +68,12 @@ class Backups:
         self.requested: dict[str, None] = {}  # Runs to restore.
         self.given_up: set[Artifact] = set()  # Lost checkpoints that older ones may replace.
         self._order: BackupOrder | None = None
-        self.subject = ""  # The run that the last order is about.
+        self._subject = ""  # The run that the last order is about.
+        self.ordered: dict[str, BackupOrder] = {}  # Since the last listing, by subject.
         self.failures = Failures(state)
         self.is_taking_key: Callable[[], bool] = lambda: False  # Its job may need runs that seem superseded.
+
+        self.on_listing: Callable[[], None] = lambda: None
 
         self.answers: dict[type, Callable[[Any], object]] = {
             messages.GetBackupPlace: self._greet_agent,
@@ -93,7 +101,7 @@ class Backups:
             if self.record and self.record.backup_id:  # Its listing will show whether it is the same.
                 self.record.place, self.record.has_moved = place, True
             else:
-                self.record = new_record(self._state, place)
+                self.record = new_record(self._state, self._adopted, place)
             self._outbox.save(self.record)
         elif self.record:  # It says which copies are whose, should the cluster be given that backup again.
             self.record.place, self.record.runs_when_left = "", cluster.runs
@@ -126,9 +134,9 @@ class Backups:
         self._listings_wanted = max(self._listings_wanted, wanted)
         return wanted
 
-    def wanted(self) -> dict[str, list[RunRecord]]:
+    def wanted(self, names: Iterable[str]) -> dict[str, list[RunRecord]]:
         """The runs that belong in the backup, by name."""
-        return {name: wanted_of(runs, self._open_key) for name, runs in by_name(self._runs.all).items()}
+        return {name: wanted_of(self._runs.all.named(name), self._open_key) for name in names}
 
     def _open_key(self, record: RunRecord) -> str:
         """The digest of the unfinished key under which a run was trained, on any cluster. Empty if none."""
@@ -139,13 +147,18 @@ class Backups:
         return key if self.view and key in self.view.listing.logs else ""
 
     def left_out(self) -> list[str]:
-        kept = {record.id for records in self.wanted().values() for record in records}
+        kept = {record.id for records in self.wanted(self._runs.all.names()).values() for record in records}
         saved = (gang.record for gang in self._runs.all.values() if gang.owns_checkpoint)
         return [each.id for each in saved if each.name and each.job != NO_JOB and each.id not in kept]
 
     def hurry(self, run: str) -> None:
         """Copy a running run's newest checkpoint without waiting for its turn."""
         self._copied_at.pop(run, None)
+        self._look_again_at(run)
+
+    def _look_again_at(self, run: str) -> None:
+        if (gang := self._runs.all.get(run)) and gang.record.name is not None:
+            self._runs.all.touch(gang.record.name)
 
     def holds(self, record: RunRecord) -> bool:
         """Whether a run's checkpoint could be restored, as far as is known."""
@@ -162,13 +175,43 @@ class Backups:
     def _next_order(self, request: messages.NextBackupOrder) -> BackupOrder | None:
         if not self.record:
             return None
-        listing = with_lost_id(self.record, request.listing)
-        record = self.record = recognise(self._state, self.record, listing)
+        self._state.copies.spare(None)
+        if request.listing:
+            self._compare(self.record, request.listing)
+        record, view = self.record, self.view
+        assert view
+        self._subject, order = self._most_urgent() or ("", None)
+        if not request.listing:
+            order = order if isinstance(order, messages.WITHOUT_LISTING) else None
+        elif view.claim.absence:
+            self._note_failure("", view.claim.absence)
+        elif self._subject or not order:
+            self.failures.clear("")
+        self._order, self._is_agent_idle = order, bool(request.listing) and order is None
+        if order:
+            self.ordered[self._subject] = order
+        if isinstance(order, messages.ClaimBackup):
+            record.claim, record.epoch = order.number, self._state.cluster.epoch
+            self._outbox.save(record)
+        elif isinstance(order, messages.WriteCopy):
+            self._copied_at[self._subject] = self._outbox.now
+            self._state.copies.spare(order.run.artifact)
+        self._outbox.confirm_term()
+        if request.listing:
+            self._outbox.when_durable(self.on_listing)
+        return order
+
+    def _compare(self, record: BackupRecord, found: BackupListing) -> None:
+        listing = with_lost_id(record, self._adopted, found)
+        record = self.record = recognise(self._state, record, self._adopted, listing)
         self.failures.heard_at = self.listed_at = self._outbox.now
         self.wants_listing, self.listings = False, self.listings + 1
         view = self._take_in(record, listing)
-        self._check_last_order(view)
-        self._state.copies.spare(None)
+        for subject, order in self.ordered.items():
+            self._check_order(view, subject, order)
+            if not isinstance(order, messages.CheckCopy):
+                self._look_again_at(subject)
+        self.ordered = {}
         ahead = view.contents.run_ahead()
         refusal = view.claim.refusal or (
             ahead and f"the backup knows more of run {ahead} than the controller's records do. {ADVICE}"
@@ -177,27 +220,13 @@ class Backups:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
         self.refusal = refusal
         if not refusal:
-            self._state.keys.adopt(request.listing.keys)
+            self._state.keys.adopt(found.keys, found.exit_codes)
         if record.needs_listing and not refusal and not view.claim.absence:
             record.needs_listing, record.runs_listed = False, None
             self._outbox.save(record)
-        self.subject, order = next(self._orders(), ("", None))
-        if view.claim.absence:
-            self._note_failure("", view.claim.absence)
-        elif self.subject or not order:
-            self.failures.clear("")
-        self._order, self._is_agent_idle = order, order is None
-        if isinstance(order, messages.ClaimBackup):
-            record.claim, record.epoch = order.number, self._state.cluster.epoch
-            self._outbox.save(record)
-        elif isinstance(order, messages.WriteCopy):
-            self._copied_at[self.subject] = self._outbox.now
-            self._state.copies.spare(order.run.artifact)
         if view.claim.is_held and record.is_closed and not refusal:
             self._forget_superseded(view.contents)
             self._name_strays(view.contents)
-        self._outbox.confirm_term()
-        return order
 
     def _take_in(self, record: BackupRecord, listing: BackupListing) -> View:
         self._damaged &= (folders := {copy.folder for copy in listing.copies})
@@ -208,7 +237,7 @@ class Backups:
         if record.has_moved or listing.id != record.backup_id:  # Nothing in it is about this cluster's runs.
             copies, listing = [], BackupListing([], [], id=listing.id)
         deleted_under = dict(sorted(listing.deleted))  # The highest claim, by run.
-        for run, (number, _) in () if record.is_closed else record.adopted.items():
+        for run, (number, _) in () if record.is_closed else self._adopted.items():
             if deleted_under.get(run, 0) >= number and f"r{run}" in self._runs.all:  # By the backup's owner.
                 self._runs.delete_checkpoint(f"r{run}")
         unmarked = [
@@ -220,41 +249,38 @@ class Backups:
             record.unmarked = unmarked
             self._outbox.save(record)
         claim = Claim(self._state, record, listing)
-        self.view = View(listing, claim, Contents(self._state, record, copies, claim.numbers))
+        self.view = View(listing, claim, Contents(self._state, record, self._adopted, copies, claim.numbers))
         for id, known in self.view.contents.known.items():
             if (gang := self._runs.all.get(id)) and gang.record.restored:
                 self._runs.follow_rank(gang.record, max((copy.ranked_at for copy in known), default=0))
         return self.view
 
-    def _check_last_order(self, view: View) -> None:
-        copy, order = view.contents.whole.get(self.subject), self._order
+    def _check_order(self, view: View, subject: str, order: BackupOrder) -> None:
+        copy = view.contents.whole.get(subject)
         if isinstance(order, messages.WriteCopy) and not (copy and copy.version >= order.version):
-            self._note_failure(self.subject, "its copy was written, but the backup does not list it whole")
+            self._note_failure(subject, "its copy was written, but the backup does not list it whole")
         elif isinstance(order, messages.RankCopy) and not (copy and copy.ranked_at >= order.ranked_at):
-            self._note_failure(self.subject, "its new rank was written, but the backup does not list it")
+            self._note_failure(subject, "its new rank was written, but the backup does not list it")
         elif isinstance(order, messages.WriteId) and view.listing.lacks_id_file:
             self._note_failure(ID, "its id was written, but the backup does not list it")
-        elif isinstance(order, messages.WriteKeys) and not view.listing.keys.issuperset(order.keys):
+        elif isinstance(order, messages.WriteKeys) and order.keys.keys() & self.missing_keys(view):
             self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
         elif isinstance(order, messages.DeleteLogs) and set(order.files) & set(_spent_logs(view.listing)):
             self._note_failure(KEYS, "a finished job's log was removed, but the backup still lists it")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
             self._note_failure(OLD_COPIES, "a run's mark in deleted/ could not be written")
-        elif order:
-            self.failures.clear(self.subject)
+        else:
+            self.failures.clear(subject)
             if isinstance(order, messages.CheckCopy | messages.RestoreCopy):
                 self._verified_at[order.folder] = self._outbox.now
             elif copy and isinstance(order, messages.WriteCopy):
                 self._verified_at[copy.folder] = self._outbox.now
 
     def _await_work(self, _: object) -> None:
-        """It is asked again at every tick, so it goes through the runs only after a write or each second."""
         now = self.failures.heard_at = self._outbox.now
-        last, self._checked = self._checked, (self._outbox.revision, int(now))
-        is_unchanged = last == self._checked and not (self.requested or self.wants_claim)
         interval_s = RETRY_S if self.view and self.view.listing.id != self._known_id else COPY_INTERVAL_S
         interval_s = 0 if self.wants_listing or self.listings < self._listings_wanted else interval_s
-        if now - self.listed_at < interval_s and (is_unchanged or not next(self._orders(), None)):
+        if now - self.listed_at < interval_s and not self._most_urgent():
             raise NotYet
         self._is_agent_idle = False
 
@@ -274,13 +300,14 @@ class Backups:
             ):
                 self._damaged.add(self._order.folder)
             else:
-                self._note_failure(self.subject, request.problem, request.is_damage)
-            self.subject, self._order = "", None
+                self._note_failure(self._subject, request.problem, request.is_damage)
+            self.ordered.pop(self._subject, None)
+            self._subject, self._order = "", None
             self._state.copies.spare(None)
 
     def _has_twin(self, folder: str) -> bool:
         """A cluster may have been lost between a damaged copy's repair and its removal."""
-        copies = self.view.contents.known.get(self.subject, []) if self.view else []
+        copies = self.view.contents.known.get(self._subject, []) if self.view else []
         versions = [each.version for each in copies if each.folder == folder]
         return any(each.is_whole and each.version in versions and each.folder != folder for each in copies)
 
@@ -292,14 +319,18 @@ class Backups:
         record, view, cluster = self.record, self.view, self._state.cluster
         if not record or not view or record.is_closed:
             return
-        for copy in sorted(view.contents.to_adopt(), key=lambda copy: copy.run):
-            self._runs.adopt(_record_of(request.runs[copy.folder], copy))
-            record.adopted[copy.run] = copy.claim, copy.version
+        for folder, run in request.runs.items():
+            copy = view.contents.to_adopt[folder]
+            outcome = msgspec.msgpack.decode(run.outcome, type=messages.RunOutcome)
+            self._runs.adopt(_record_of(run, outcome, copy), outcome.progress)
+            self._adopted.add(copy.run, copy.claim, copy.version)
+        if not request.is_last:
+            return
         listed = [*(copy.run for copy in view.listing.copies), *(run for run, _ in view.listing.deleted)]
         cluster.runs = max([cluster.runs, view.listing.last_logged_run, *listed])
         self._outbox.save(cluster)
         if request.runs or not record.was_read:
-            self._state.events.add("backup read", cluster.id, f"it holds {len(record.adopted)} run(s)")
+            self._state.events.add("backup read", cluster.id, f"it holds {len(self._adopted)} run(s)")
         record.was_read, record.is_closed = True, view.claim.is_held
         self._outbox.save(record)
         self._take_in(record, view.listing)
@@ -327,13 +358,15 @@ class Backups:
 
     # The decisions.
 
-    def missing_keys(self, view: View) -> list[str]:
-        return sorted(self._state.keys.finished - view.listing.keys)
+    def missing_keys(self, view: View) -> dict[str, int]:
+        names, codes = view.listing.keys, view.listing.exit_codes
+        finished = self._state.keys.finished.items()
+        return {name: code for name, code in finished if name not in names or (code and name not in codes)}
 
     def to_adopt(self) -> list[str]:
         if not self.view or not self.record or self.record.is_closed:
             return []
-        return [copy.folder for copy in self.view.contents.to_adopt()]
+        return list(self.view.contents.to_adopt)
 
     def first_orders(self, view: View) -> Iterator[BackupOrder]:
         """Those that come before any other."""
@@ -348,7 +381,30 @@ class Backups:
         if not record.is_closed and (claim.is_held or not has_read):
             yield messages.DescribeRuns(self.to_adopt())
 
-    def _orders(self) -> Iterator[tuple[str, BackupOrder]]:
+    def _most_urgent(self) -> tuple[str, BackupOrder] | None:
+        for _ in range(LOOKS_AT_ONCE):
+            if (found := self._look()) or not self._runs.all.changed_names:
+                break
+        return found
+
+    def _look(self) -> tuple[str, BackupOrder] | None:
+        """At a few names, so that a decision costs the same however old the cluster is.
+
+        Changes only hasten it: every name is looked at again and again.
+        """
+        runs = self._runs.all
+        self._unsurveyed = self._unsurveyed or runs.names()
+        changed = list(itertools.islice(reversed(runs.changed_names), NAMES_AT_ONCE))
+        names = list(dict.fromkeys([*self._unsurveyed[-NAMES_AT_ONCE:], *reversed(changed)]))
+        found = next((each for each in self._orders(names) if each[0] not in self.ordered), None)
+        if not found or isinstance(found[1], messages.CheckCopy):
+            for name in changed:
+                del runs.changed_names[name]
+        if not found:
+            del self._unsurveyed[-NAMES_AT_ONCE:]
+        return found
+
+    def _orders(self, names: list[str]) -> Iterator[tuple[str, BackupOrder]]:
         """What is to be done, each after its subject, the most urgent first."""
         view, state = self.view, self._state
         if not view or self.refusal or view.claim.absence:
@@ -361,7 +417,7 @@ class Backups:
             folder = contents.folder_to_restore(self._runs.all[id].record)
             if folder and state.membership.live and self.failures.may_try(id):
                 yield id, messages.RestoreCopy(folder, state.membership.infos())
-        for order in self._changes(view):
+        for order in self._changes(view, self.wanted(names)):
             if view.claim.is_held:
                 yield order
             elif self.record and self.record.is_closed:  # Its records have been confirmed.
@@ -369,9 +425,8 @@ class Backups:
             elif order[0] == KEYS:  # They conflict with nothing, so they need no claim.
                 yield order
 
-    def _changes(self, view: View) -> Iterator[tuple[str, BackupOrder]]:
+    def _changes(self, view: View, wanted: dict[str, list[RunRecord]]) -> Iterator[tuple[str, BackupOrder]]:
         contents, now = view.contents, self._outbox.now
-        wanted = self.wanted()
         if (keys := self.missing_keys(view)) and self.failures.may_try(KEYS):
             yield KEYS, messages.WriteKeys(keys)
         if (spent := _spent_logs(view.listing)) and self.failures.may_try(KEYS):
@@ -380,11 +435,18 @@ class Backups:
         for record in records:
             if (folder := contents.unranked(record)) and self.failures.may_try(record.id):
                 yield record.id, messages.RankCopy(folder, record.returned_rank)
-        folders, marks = contents.surplus({} if self.is_taking_key() else wanted), contents.marks()
+        folders, marks = (
+            contents.surplus({name: [] for name in wanted} if self.is_taking_key() else wanted),
+            contents.marks(wanted),
+        )
         if (folders or marks) and self.failures.may_try(OLD_COPIES):
             yield OLD_COPIES, messages.DeleteCopies(folders, marks)
         # Newest first, or a cluster that is lost meanwhile would leave a name with only its older run.
-        due = [record for record in reversed(records) if self._is_due(record, contents)]
+        due = [
+            record
+            for record in reversed(records)
+            if record.id not in self.ordered and self._is_due(record, contents)
+        ]
         for record in sorted(
             due, key=lambda record: (record.state == "open", self._copied_at.get(record.id, 0))
         ):
@@ -413,23 +475,20 @@ class Backups:
             if copy and is_due and self.failures.may_try(record.id):
                 yield record.id, messages.CheckCopy(copy.folder)
 
-    def lost(self) -> list[RunRecord]:
-        """Adopted runs that are neither on nodes nor in the backup, as after a change of its place."""
-        if not (view := self.view) or view.claim.absence or self.refusal:
-            return []
-        adopted = (gang.record for gang in self._runs.all.values() if gang.record.restored)
-        unlisted = (each for each in adopted if each.saved and each.id not in view.contents.known)
-        return [each for each in unlisted if not self.has_holders(each)]
+    def is_lost(self, record: RunRecord) -> bool:
+        """Whether an adopted run is neither on nodes nor in the backup, as after a change of its place."""
+        if not (view := self.view) or view.claim.absence or self.refusal or not record.restored:
+            return False
+        return bool(record.saved) and record.id not in view.contents.known and not self.has_holders(record)
 
     def _forget_superseded(self, contents: Contents) -> None:
         """Runs that were only ever in the backup, and have left it for newer ones."""
-        all_wanted = self.wanted()
-        for name, runs in by_name(self._runs.all).items():
-            wanted = all_wanted[name]
-            for record in (gang.record for gang in runs.values() if gang.record not in wanted):
-                is_unused = record.restored and not record.restored.was_fetched
-                if is_unused and record.id not in contents.known and all(map(contents.can_stand_in, wanted)):
-                    self._runs.delete_checkpoint(record.id, with_users=True)
+        adopted = (gang.record for gang in self._runs.all.values() if gang.record.restored)
+        for record in [each for each in adopted if each.id not in contents.known and each.name]:
+            wanted = wanted_of(self._runs.all.named(record.name), self._open_key)
+            is_unused = record.restored and not record.restored.was_fetched and not record.deleted
+            if is_unused and record not in wanted and all(map(contents.can_stand_in, wanted)):
+                self._runs.delete_checkpoint(record.id, with_users=True)
 
     def _name_strays(self, contents: Contents) -> None:
         cluster = self._state.cluster
@@ -449,6 +508,9 @@ class Backups:
 
     def _order_to_copy(self, record: RunRecord, claim: tuple[int, str]) -> messages.WriteCopy:
         archive, saved = self._state.archive, record.saved
+        outcome = messages.RunOutcome(
+            record.params, archive.outcome(record.id), record.error, record.cancelled
+        )
         run = RunDescription(
             id=record.id,
             name=record.name or "",
@@ -463,7 +525,7 @@ class Backups:
             ranked_at=record.ranked_at,
             ended_at=record.ended_at,
             key=self._open_key(record),
-            params=record.params,
+            outcome=msgspec.msgpack.encode(outcome),
             copied_at=self._state.events.wall_clock(),
         )
         history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
@@ -479,16 +541,20 @@ def _spent_logs(listing: BackupListing) -> list[tuple[str, str]]:
     return [(key, name) for key, files in listing.logs.items() if key in finished for name in files]
 
 
-def _record_of(run: RunDescription, copy: messages.RunCopy) -> RunRecord:
+def _record_of(run: RunDescription, outcome: messages.RunOutcome, copy: messages.RunCopy) -> RunRecord:
     """A run that was going has failed, as it does on a live cluster when its job is lost."""
     shape = run.workers, run.slots_per_worker, run.terms
     record = RunRecord(run.id, NO_JOB, number_of(run.id), run.name, *shape, run.artifact, "finished")
     if not (run.artifact and run.artifact.final):
         kind = "TaskError: its function raised" if run.has_raised else "it had not finished"
-        record.state, record.error = "failed", f"{kind}, on the cluster that wrote the backup"
+        record.state, record.error = (
+            "failed",
+            outcome.error or f"{kind}, on the cluster that wrote the backup",
+        )
+        record.cancelled = outcome.cancelled
     record.generations, record.processor = run.generations, run.processor
     record.started_at, record.ended_at = run.started_at, run.ended_at
-    record.ranked_at, record.params = run.ranked_at, run.params
+    record.ranked_at, record.params = run.ranked_at, outcome.params
     record.restored = Restored(
         copy.folder, run.copied_at, was_running=not copy.version.has_ended, key=run.key
     )

@@ -1,30 +1,56 @@
 """Whether the backup is this cluster's, judged from its record and a listing."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
-from drumline.control.machine.schema import BackupRecord
+from drumline.control.machine.schema import AdoptedRecord, BackupRecord, load, number_of
 from drumline.control.machine.state import ClusterState
-from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, ClaimBackup
+from drumline.protocol.backup_messages import UNCLAIMED, BackupListing, ClaimBackup, RunVersion
 
 ADVICE = "Start this cluster with another --backup, or start a new cluster from this backup"
 _FOREIGN = f"the backup holds another cluster's runs, and this one has runs of its own. {ADVICE}"
 
 
-def new_record(state: ClusterState, place: str) -> BackupRecord:
+class Adoptions(dict[int, tuple[int, RunVersion]]):
+    """By run: the claim and version of the copy that it was adopted from."""
+
+    def __init__(self, state: ClusterState, stored: Mapping[str, bytes], record: BackupRecord | None) -> None:
+        super().__init__((number_of(e.id), (e.claim, e.version)) for e in load(stored, AdoptedRecord))
+        self._outbox = state.outbox
+        if record and record.adopted:
+            for run, (claim, version) in record.adopted.items():
+                self.add(run, claim, version)
+            record.adopted = {}
+            self._outbox.save(record)
+
+    def add(self, run: int, claim: int, version: RunVersion) -> None:
+        self[run] = claim, version
+        self._outbox.save(AdoptedRecord(f"r{run}", claim, version))
+
+    def forget_all(self) -> None:
+        while self:
+            self._outbox.delete(AdoptedRecord, f"r{self.popitem()[0]}")
+
+
+def new_record(state: ClusterState, adopted: Adoptions, place: str) -> BackupRecord:
+    adopted.forget_all()
     has_runs = state.cluster.runs > 0
     return BackupRecord("place", place, state.cluster.epoch, was_read=has_runs, is_closed=has_runs)
 
 
-def with_lost_id(record: BackupRecord, listing: BackupListing) -> BackupListing:
+def with_lost_id(record: BackupRecord, adopted: Adoptions, listing: BackupListing) -> BackupListing:
     """A purge by age takes the id and the claims first. Its owner then knows the backup by its copies."""
     if listing.id != UNCLAIMED or not record.was_claimed or not record.backup_id or record.has_moved:
         return listing
-    known = {(run, claim) for run, (claim, _) in record.adopted.items()}
+    known = {(run, claim) for run, (claim, _) in adopted.items()}
     is_own = all(copy.claim == record.claim or (copy.run, copy.claim) in known for copy in listing.copies)
     return replace(listing, id=record.backup_id) if is_own else listing
 
 
-def recognise(state: ClusterState, record: BackupRecord, listing: BackupListing) -> BackupRecord:
+def recognise(
+    state: ClusterState, record: BackupRecord, adopted: Adoptions, listing: BackupListing
+) -> BackupRecord:
     """The record for the backup that has been listed. It stays as it was if that is none, or another's."""
     if not listing.id or (listing.id == record.backup_id and not record.has_moved):
         return record
@@ -32,10 +58,10 @@ def recognise(state: ClusterState, record: BackupRecord, listing: BackupListing)
     if not record.backup_id and (listing.claims or listing.copies):  # `Claim` judges by those.
         record.backup_id = listing.id
     elif listing.id == record.backup_id:
-        if not record.is_closed and _has_diverged(record, listing):
+        if not record.is_closed and _has_diverged(adopted, listing):
             return record
     elif is_claimed or not listing.copies or not state.cluster.runs:
-        record = new_record(state, record.place)
+        record = new_record(state, adopted, record.place)
         record.backup_id = listing.id
     else:
         return record
@@ -44,10 +70,10 @@ def recognise(state: ClusterState, record: BackupRecord, listing: BackupListing)
     return record
 
 
-def _has_diverged(record: BackupRecord, listing: BackupListing) -> bool:
+def _has_diverged(adopted: Adoptions, listing: BackupListing) -> bool:
     """In a copy of the backup, another cluster has given the ids of runs that this one has read."""
     writers = {copy.run: copy.claim for copy in sorted(listing.copies, key=lambda copy: copy.claim)}
-    return any(writers.get(run, claim) != claim for run, (claim, _) in record.adopted.items())
+    return any(writers.get(run, claim) != claim for run, (claim, _) in adopted.items())
 
 
 class Claim:

@@ -15,6 +15,8 @@ from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import AwaitBackup, AwaitKeys, RunVersion, SyncBackup
 
 Request = SyncBackup | AwaitBackup | AwaitKeys
+LISTING = "listing"  # A topic.
+NAMES_AT_ONCE = 500
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,7 @@ class _Question:
     listing: int  # The number of the first that begins after it.
     log_order: int  # Likewise.
     versions: dict[str, RunVersion]  # How far each run had come.
+    names: list[str]  # That a sync has yet to find whole.
 
 
 class _Lack(NamedTuple):
@@ -43,22 +46,26 @@ class Confirmations:
     def confirm(self, call: RequestId, request: Request) -> None:
         backups = self._backups
         if backups.record and not (isinstance(request, AwaitBackup) and not self._run_of(request)):
-            question = self._questions.pop(call, None) or _Question(
-                request,
-                self._outbox.now,
-                backups.ask_for_listing(),
-                self._logs.next_order,
-                {id: version_of(gang) for id, gang in self._runs.all.items()},
-            )
+            question = self._questions.pop(call, None) or self._question(request)
             backups.failures.hurried_at = max(backups.failures.hurried_at, question.asked_at)
             lacking = list(self._lacking(question))
             for lack in lacking:
                 self._check(question, lack)
                 backups.hurry(lack.subject)
-            if lacking:
+            if not lacking:
+                del question.names[-NAMES_AT_ONCE:]
+            if lacking or question.names:
                 self._questions[call] = question
-                raise NotYet
+                raise NotYet(LISTING)
         self._outbox.reply(call, backups.place if isinstance(request, SyncBackup) else None)
+
+    def _question(self, request: Request) -> _Question:
+        runs, is_sync = self._runs.all, isinstance(request, SyncBackup)
+        run = self._run_of(request) if isinstance(request, AwaitBackup) else None
+        meant = runs.values() if is_sync else runs.named(run.name if run else None)
+        versions = {gang.record.id: version_of(gang) for gang in meant}
+        firsts = self._backups.ask_for_listing(), self._logs.next_order
+        return _Question(request, self._outbox.now, *firsts, versions, runs.names() if is_sync else [])
 
     def _lacking(self, question: _Question) -> Iterator[_Lack]:
         backups, view, request = self._backups, self._backups.view, question.request
@@ -76,34 +83,36 @@ class Confirmations:
                     f"the run up with `drumline checkpoints delete {record.id}`"
                 )
                 yield _Lack(record.id, f"lacks {step}run {record.name!r}", why if is_lost else None)
-        has_keys = not (backups.missing_keys(view) if view else self._state.keys.finished)
-        if not has_keys and not isinstance(request, AwaitBackup):
+                if isinstance(request, AwaitBackup):  # A sweep has many, so the rest is looked at last.
+                    return
+        if not isinstance(request, AwaitBackup) and (
+            backups.missing_keys(view) if view else self._state.keys.finished
+        ):
             yield _Lack(KEYS, "lacks the keys of finished jobs")
-        for job in self._logs.lacking(question.log_order):
-            if isinstance(request, SyncBackup) or (
-                isinstance(request, AwaitBackup) and request.job == job.id
-            ):
-                yield _Lack(LOGS, f"lacks the log of job {job.id}")
+        if isinstance(request, SyncBackup) or (isinstance(request, AwaitBackup) and is_known):
+            for job in self._logs.lacking(question.log_order):
+                if isinstance(request, SyncBackup) or request.job == job.id:
+                    yield _Lack(LOGS, f"lacks the log of job {job.id}")
         if not is_known:
             yield _Lack("", "could not be checked")
 
     def _runs_meant(self, question: _Question) -> list[RunRecord]:
         request = question.request
         if isinstance(request, SyncBackup):
-            wanted = [each for records in self._backups.wanted().values() for each in records]
+            named = self._backups.wanted(question.names[-NAMES_AT_ONCE:])
+            wanted = [each for records in named.values() for each in records]
             return [each for each in wanted if each.saved and (each.id in question.versions or each.restored)]
         if isinstance(request, AwaitKeys) or not (record := self._run_of(request)):
             return []
-        wanted = self._backups.wanted()[record.name or ""]
+        (wanted,) = self._backups.wanted([record.name or ""]).values()
         # Newer runs may have taken its place already.
         return [record] if record in wanted else [each for each in wanted if each.state == "finished"]
 
     def _run_of(self, request: AwaitBackup) -> RunRecord | None:
-        for gang in self._runs.of_job(request.job):
-            if gang.record.index == request.index:
-                record = self._runs.get(gang.checkpoint_owner).record
-                return None if record.name is None or record.deleted else record
-        return None
+        if not (gang := self._runs.of_call(request.job, request.index)):
+            return None
+        record = self._runs.get(gang.checkpoint_owner).record
+        return None if record.name is None or record.deleted else record
 
     def _has_run(self, view: View, record: RunRecord, question: _Question) -> bool:
         contents = view.contents

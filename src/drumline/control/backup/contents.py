@@ -1,10 +1,10 @@
 """What a listing of the backup means, beside the runs' records: what is copied, and what may go."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
+from functools import cached_property
 
-from msgspec.structs import replace
-
+from drumline.control.backup.claim import Adoptions
 from drumline.control.machine.schema import BackupRecord, RunRecord, number_of
 from drumline.control.machine.state import ClusterState
 from drumline.control.runs.generations import GangRun
@@ -22,37 +22,48 @@ class Contents:
     """
 
     def __init__(
-        self, state: ClusterState, record: BackupRecord, copies: list[RunCopy], claims: Collection[int]
+        self,
+        state: ClusterState,
+        record: BackupRecord,
+        adopted: Adoptions,
+        copies: list[RunCopy],
+        claims: Collection[int],
     ) -> None:
-        self._state, self._runs, self._record = state, state.runs, record
+        self._state, self._runs, self._record, self._adopted = state, state.runs, record, adopted
         self.copies = sorted(copies, key=_rank)
         self.own = [copy for copy in self.copies if copy.claim in claims]
         self.known: dict[str, list[RunCopy]] = defaultdict(list)  # By run, the best last.
         self.strays: list[RunCopy] = []
+        for copy in (each for each in self.copies if each.run not in adopted):
+            if (gang := self._runs.all.get(f"r{copy.run}")) and _is_original(copy, gang.record):
+                adopted.add(copy.run, copy.claim, copy.version)  # 0.4.0 adopted it, or it has moved.
         for copy in self.copies:
-            gang = self._runs.all.get(id := f"r{copy.run}")
-            if gang and _is_original(copy, gang.record) and copy.run not in record.adopted:
-                record.adopted[copy.run] = copy.claim, copy.version  # 0.4.0 adopted it, or it has moved.
-                state.outbox.save(record)
-        for copy in self.copies:
-            claim, version = record.adopted.get(copy.run, (None, copy.version))
+            claim, version = adopted.get(copy.run, (None, copy.version))
             is_ours = copy.claim in claims or (copy.claim == claim and copy.version <= version)
             if is_ours and ((id := f"r{copy.run}") in self._runs.all or self._runs.is_deleted(id)):
                 self.known[id].append(copy)
             elif not copy.is_abandoned:
                 self.strays.append(copy)
         self.whole = {id: copy for id in self.known for copy in self.known[id] if copy.is_whole}
+        self._abandoned = [copy for copy in self.copies if copy.is_abandoned]
+        self._named: dict[str | None, list[str]] = defaultdict(list)  # The deleted runs have None.
+        for id in self.known:
+            self._named[None if self._runs.is_deleted(id) else self._runs.all[id].record.name].append(id)
 
-    def to_adopt(self) -> list[RunCopy]:
+    def _known_among(self, names: Iterable[str]) -> list[str]:
+        return [id for name in (None, *names) for id in self._named.get(name, ())]
+
+    @cached_property
+    def to_adopt(self) -> dict[str, RunCopy]:
         """Even a copy that has lost files, or its name would silently mean an older checkpoint."""
         newest = {copy.run: copy for copy in self.copies if copy.was_completed}
-        return [copy for copy in newest.values() if self._is_news(copy)]
+        return {copy.folder: copy for _, copy in sorted(newest.items()) if self._is_news(copy)}
 
     def run_ahead(self) -> str | None:
         """A run of which this cluster has copied more than its records know."""
         for copy in self.own:
             gang = self._runs.all.get(id := f"r{copy.run}")
-            saved = replace(copy.version, has_ended=False)
+            saved = RunVersion(copy.version.generation, copy.version.step, has_ended=False)
             # While it could not be listed, old records may have given the copy's id to another run.
             if gang and self._record.runs_listed is not None and copy.run > self._record.runs_listed:
                 return id
@@ -71,10 +82,8 @@ class Contents:
         """Whether this cluster only reads, and the owner has dropped an unfinished run for a newer."""
         if self._record.is_closed or record.state == "finished" or record.id in self.known:
             return False
-        held = (gang.record for id in self.whole if (gang := self._runs.all.get(id)))
-        return any(
-            each.name == record.name and each.saved and each.ranked_at > record.ranked_at for each in held
-        )
+        held = (gang.record for gang in self._runs.all.named(record.name) if gang.record.id in self.whole)
+        return any(each.saved and each.ranked_at > record.ranked_at for each in held)
 
     def unranked(self, record: RunRecord) -> str | None:
         """The folder of its copy, if that lacks the rank that a retry has given the run."""
@@ -83,7 +92,7 @@ class Contents:
 
     def folder_to_restore(self, record: RunRecord) -> str | None:
         """A run may have been adopted from a copy that lacks only its receipt. A whole one is then older."""
-        whole, adopted = self.whole.get(record.id), self._record.adopted.get(number_of(record.id))
+        whole, adopted = self.whole.get(record.id), self._adopted.get(number_of(record.id))
         if record.restored and not (whole and (not adopted or whole.version >= adopted[1])):
             return record.restored.folder
         return whole.folder if whole else None
@@ -94,8 +103,9 @@ class Contents:
         return self.is_copied(record)
 
     def surplus(self, wanted: dict[str, list[RunRecord]]) -> list[str]:
-        surplus = [copy for copy in self.copies if copy.is_abandoned]
-        for id, copies in self.known.items():
+        surplus = list(self._abandoned)
+        for id in self._known_among(wanted):
+            copies = self.known[id]
             if self._runs.is_deleted(id):
                 surplus += copies
             elif gang := self._runs.all.get(id):
@@ -107,7 +117,7 @@ class Contents:
 
     def to_move_out(self, wanted: dict[str, list[RunRecord]]) -> list[RunRecord]:
         """Superseded runs that no live node holds. Their copies go once they have been restored."""
-        records = (gang.record for id in self.whole if (gang := self._runs.all.get(id)))
+        records = (gang.record for id in self._known_among(wanted) if (gang := self._runs.all.get(id)))
         unheld = (each for each in records if each.saved and not self._state.copies.holders(each.saved))
         return [each for each in unheld if self.is_copied(each) and self._is_superseded(each, wanted)]
 
@@ -128,32 +138,27 @@ class Contents:
     def _is_news(self, copy: RunCopy) -> bool:
         if not (gang := self._runs.all.get(id := f"r{copy.run}")):
             return not self._runs.is_deleted(id)
-        known = self._record.adopted.get(copy.run, (copy.claim, copy.version))
+        known = self._adopted.get(copy.run, (copy.claim, copy.version))
         return not _is_original(copy, gang.record) and (copy.claim, copy.version) >= known
 
-    def marks(self) -> list[tuple[int, int]]:
+    def marks(self, names: Iterable[str]) -> list[tuple[int, int]]:
         """For `deleted/`. A reader may still have a run whose copies have all gone."""
         unmarked = (run for run in self._record.unmarked if self._runs.is_deleted(f"r{run}"))
-        copies = (copy for id, copies in self.known.items() if self._runs.is_deleted(id) for copy in copies)
+        copies = (
+            copy for id in filter(self._runs.is_deleted, self._known_among(names)) for copy in self.known[id]
+        )
         return sorted({(run, self._record.claim) for run in [*unmarked, *(copy.run for copy in copies)]})
 
     def is_listed(self, run: str) -> bool:
-        return any(copy.run == number_of(run) for copy in self.copies)
+        return run in self.known or any(copy.run == number_of(run) for copy in self.strays + self._abandoned)
 
 
-def by_name(runs: dict[str, GangRun]) -> dict[str, dict[str, GangRun]]:
-    named: dict[str, dict[str, GangRun]] = defaultdict(dict)
-    for gang in oldest_first(runs.values()):
-        if gang.record.name is not None:
-            named[gang.record.name][gang.record.id] = gang
-    return named
-
-
-def wanted_of(runs: dict[str, GangRun], open_key: Callable[[RunRecord], str]) -> list[RunRecord]:
+def wanted_of(named: list[GangRun], open_key: Callable[[RunRecord], str]) -> list[RunRecord]:
     """The runs that a name can mean, now or once its running ones have ended.
 
     A run without a checkpoint is among them if it is the newest, since it makes `resume=True` refuse.
     """
+    runs = {gang.record.id: gang for gang in oldest_first(named)}
     trained = [gang for gang in runs.values() if gang.record.generations and not gang.record.deleted]
     saved = [gang for gang in trained if gang.owns_checkpoint]
     finished = [gang for gang in saved if gang.record.state == "finished"]

@@ -3,17 +3,16 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-import msgspec
 from msgspec.structs import replace
 
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
 from drumline.control.jobs.keys import digests_of, place_of
 from drumline.control.machine.effects import NotYet, RequestId
-from drumline.control.machine.schema import FORMAT_VERSION, JobRecord, Record, load
+from drumline.control.machine.schema import CallRecord, JobRecord, ProgressRecord, Record, dump, load
 from drumline.control.machine.state import ClusterState
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol.backup_messages import LogOrderDone
+from drumline.protocol.backup_messages import GetLogPiece, LogOrderDone, NoteLogPiece
 from drumline.protocol.control_messages import Submit
 from drumline.protocol.job_log_messages import (
     CheckKey,
@@ -26,14 +25,17 @@ from drumline.protocol.job_log_messages import (
     LogWritten,
     TakeKey,
     WriteLog,
+    in_pieces,
 )
 from drumline.protocol.types import Caller
+from drumline.rpc.frames import FencedError
 
 LOGS = "logs of jobs"
-MOST_PARTS = 100  # Then the log is written anew, as one.
+MOST_PARTS, BYTES_PER_PART = 100, 256 * 2**10  # With one more for so many bytes. Then it is written anew.
 CHECK_S = 2.0  # How often a running job's key is looked at.
 HANDOVER_S = 10.0  # For another cluster to notice a claim, and to end its job's processes.
-_ABANDONED_S = 1.0  # A held request is asked again at every tick.
+_ABANDONED_S = 1.0  # A held `Submit` is asked again at every tick.
+_ORDER, _KEYS = "order about logs", ""  # Topics.
 
 
 @dataclass
@@ -41,7 +43,7 @@ class _Log:
     """What this leader has written of one job."""
 
     files: dict[str, int] = field(default_factory=dict)
-    records: dict[str, bytes] = field(default_factory=dict)
+    records: dict[str, CallRecord | bytes] = field(default_factory=dict)  # A call's record never changes.
     outline: object = None
     listings: int = 0  # How many there had been when it was last written.
     confirmed: int = 0  # These two are numbers of orders.
@@ -62,16 +64,18 @@ class _Taking:
 class JobLogs:
     """A program is told that a note is kept only once the backup has it, and acts only after that.
 
-    So the backup's log is never behind the job's effects. `wake` has the held requests asked again.
+    So the backup's log is never behind the job's effects. `wake` has a topic's requests asked again.
     """
 
-    def __init__(self, state: ClusterState, backups: Backups, wake: Callable[[], None]) -> None:
+    def __init__(self, state: ClusterState, backups: Backups, wake: Callable[[str], None]) -> None:
         self._state, self._outbox, self._backups, self._wake = state, state.outbox, backups, wake
         self._logs: dict[str, _Log] = {}  # By job.
         self._takings: dict[str, _Taking] = {}  # By key.
         self._waiting: dict[RequestId, tuple[int, float]] = {}  # For which order, and since when.
         self._orders = 0
         self._pending: tuple[float, Callable[[LogOutcome], None]] | None = None  # The order under way.
+        self._unsent: list[dict[str, CallRecord | bytes | None]] = []  # Its pieces.
+        self._received: dict[str, bytes] = {}
         backups.is_taking_key = lambda: bool(self._takings)
 
     @property
@@ -90,7 +94,7 @@ class JobLogs:
         taking.asked_at = now
         if taking.found is None:
             self._check("say what has been done under this key", SILENCE_S, taking.began_at)
-            raise NotYet
+            raise NotYet(_KEYS)
         return taking.found
 
     def is_taking(self, key: str) -> bool:
@@ -116,7 +120,7 @@ class JobLogs:
         if log.confirmed < waiting[0]:
             self._check(f"record what job {job.id} does under its key", PATIENCE_S, waiting[1])
             self._waiting[call] = waiting
-            raise NotYet
+            raise NotYet(LOGS)
 
     def lacking(self, order: int) -> list[JobRecord]:
         """The jobs whose logs neither the last listing, nor that order or a later one, has shown whole."""
@@ -137,7 +141,7 @@ class JobLogs:
 
     def _wake_soon(self) -> None:
         self._outbox.confirm_term()
-        self._outbox.when_durable(self._wake)
+        self._outbox.when_durable(lambda: self._wake(_ORDER))
 
     def _drop_abandoned(self) -> None:
         since = self._outbox.now - _ABANDONED_S
@@ -147,9 +151,10 @@ class JobLogs:
 
     def give_order(self, _: object) -> LogOrder:
         self._pending, backups, view = None, self._backups, self._backups.view
+        self._unsent, self._received = [], {}
         self._drop_abandoned()
         if not view or view.claim.absence or backups.refusal or not backups.failures.may_try(LOGS):
-            raise NotYet
+            raise NotYet(_ORDER)
         order: LogOrder
         untaken = (key for key, each in self._takings.items() if each.found is None)
         if key := next((key for key in untaken if self._takings[key].due_at <= self._outbox.now), None):
@@ -159,11 +164,21 @@ class JobLogs:
         elif due := min(self._unchecked(), key=lambda each: each[1].checked_at, default=None):
             order = self._order_to_check(view.listing.id, *due)
         else:
-            raise NotYet
+            raise NotYet(_ORDER)
         self._orders += 1
         if not isinstance(order, CheckKey):
             self._outbox.confirm_term()
         return order
+
+    def give_piece(self, request: GetLogPiece) -> dict[str, bytes | None]:
+        if not (self._pending and request.number < len(self._unsent)):
+            raise FencedError("that order is over")
+        self._pending = self._outbox.now, self._pending[1]
+        piece = self._unsent[request.number].items()
+        return {name: dump(each)[1] if isinstance(each, CallRecord) else each for name, each in piece}
+
+    def take_piece(self, request: NoteLogPiece) -> None:
+        self._received |= request.records
 
     def order_done(self, request: LogOrderDone) -> None:
         pending, self._pending = self._pending, None
@@ -173,11 +188,12 @@ class JobLogs:
         elif pending:
             self._backups.failures.clear(LOGS)
             pending[1](request.outcome)
-            self._wake()
+            self._wake(_KEYS if isinstance(request.outcome, KeyFound) else LOGS)
 
     def _order_to_take(self, backup_id: str, key: str, taking: _Taking) -> TakeKey:
         def take_in(outcome: LogOutcome) -> None:
             assert isinstance(outcome, KeyFound)
+            outcome.records = self._received | outcome.records
             may_run = any(job.state == "running" for job in load(outcome.records, JobRecord))
             # Another cluster may be running this key, or one that has just been abandoned.
             has_rival = (may_run and not outcome.is_own) or (taking.request.abandon and not outcome.behind)
@@ -219,17 +235,20 @@ class JobLogs:
 
         cluster, outline = self._state.cluster, self._outline(job)
         number, listings = self.next_order, self._backups.listings
-        records = {
-            f"{each.folder}/{each.id}": msgspec.msgpack.encode((FORMAT_VERSION, each))
-            for each in self._records_of(job)
+        records = self._records_of(job)
+        is_short = len(log.files) < MOST_PARTS + sum(log.files.values()) // BYTES_PER_PART
+        files, held = (log.files, log.records) if log.records and is_short else ({}, {})
+        changes = {
+            name: each
+            for name, each in records.items()
+            if (old := held.get(name)) is not each and old != each
         }
-        files, held = (log.files, log.records) if log.records and len(log.files) < MOST_PARTS else ({}, {})
-        changes = {name: records.get(name) for name in held | records if held.get(name) != records.get(name)}
+        self._unsent = in_pieces(changes | dict.fromkeys(held.keys() - records.keys()), _size_of)
         self._pending = self._outbox.now, take_in
+        first = self.give_piece(GetLogPiece(0))
         term, place = self._state.term, place_of(job.user_key or "", job.series)
-        return WriteLog(
-            backup_id, cluster.id, *_digests(job), term, cluster.runs, job.follows, files, changes, place
-        )
+        head = backup_id, cluster.id, *_digests(job), term, cluster.runs, job.follows
+        return WriteLog(*head, files, first, place, pieces=len(self._unsent))
 
     def _due(self) -> Iterator[tuple[JobRecord, _Log]]:
         jobs, view = self._state.jobs, self._backups.view
@@ -256,9 +275,17 @@ class JobLogs:
         stages = [(each.record.id, each.record.state, each.checkpoint_owner) for each in runs]
         return job.attempt, job.state, job.ended_at, stages
 
-    def _records_of(self, job: JobRecord) -> list[Record]:
-        runs = (gang.record for gang in self._state.runs.with_children(job.id))
-        return [replace(job, program=None, traceback=""), *self._state.calls.of_job(job.id), *runs]
+    def _records_of(self, job: JobRecord) -> dict[str, CallRecord | bytes]:
+        runs = [gang.record for gang in self._state.runs.with_children(job.id)]
+        others: list[Record] = [replace(job, program=None, traceback=""), *runs]
+        unnamed = (run.id for run in runs if run.name is None and run.state == "finished")
+        others += [ProgressRecord(id, self._state.archive.outcome(id), has_ended=True) for id in unnamed]
+        calls = {f"{each.folder}/{each.id}": each for each in self._state.calls.of_job(job.id)}
+        return {**dict(map(dump, others)), **calls}
+
+
+def _size_of(record: CallRecord | bytes | None) -> int:
+    return len(record.note if isinstance(record, CallRecord) else record or b"")
 
 
 def _digests(job: JobRecord) -> tuple[str, str]:

@@ -5,7 +5,7 @@ from typing import Any
 
 from drumline.control.backup.adopted_jobs import adopt_job
 from drumline.control.backup.backups import OLD_COPIES, STRAY, Backups, View
-from drumline.control.backup.confirmations import Confirmations
+from drumline.control.backup.confirmations import LISTING, Confirmations
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
 from drumline.control.machine.effects import NotYet, RequestId
@@ -40,20 +40,24 @@ class BackupService:
         backups: Backups,
         vouching: Vouching,
         awaited: Callable[[], str | None],
-        wake: Callable[[], None],
+        wake: Callable[[str], None],
     ) -> None:
         self._state, self._outbox, self._runs, self._awaited = state, state.outbox, state.runs, awaited
         self._backups, self._failures = backups, backups.failures
         self._vouching = vouching
         self._saves_held_until = 0.0
+        self._removed: dict[str, str] = {}  # The names of the runs that were deleted in this term.
         self._logs = JobLogs(state, backups, wake)
         self._confirmations = Confirmations(state, backups, self._logs)
+        backups.on_listing = lambda: wake(LISTING)
 
         answers: dict[type, Callable[[Any], object]] = {
             messages.AwaitRemoval: self._await_removal,
             messages.CheckBackup: self._describe,
             messages.RestoreRun: self._go_back,
             messages.NextLogOrder: self._logs.give_order,
+            messages.GetLogPiece: self._logs.give_piece,
+            messages.NoteLogPiece: self._logs.take_piece,
             messages.LogOrderDone: self._logs.order_done,
         }
         self.handlers = {
@@ -114,6 +118,7 @@ class BackupService:
         if isinstance(request, DeleteCheckpoint):
             gang = self._runs.all.get(request.run)
             if gang and gang.record.name is not None:
+                self._removed[request.run] = gang.record.name
                 record.unmarked.append(number_of(request.run))
                 self._outbox.save(record)
 
@@ -132,7 +137,7 @@ class BackupService:
         self._logs.end_taking(key)
         if found.behind:
             raise SeriesStuckError.behind(request.program.series, found.behind)
-        state.keys.adopt(found.finished)
+        state.keys.adopt(found.finished, found.exit_codes)
         state.keys.check_new(key, request.program)
         adopt_job(state, key, request.program, found)
 
@@ -151,10 +156,8 @@ class BackupService:
             gang = runs.get(request.run)
         elif isinstance(request, FindCheckpoint):
             gang = resuming.find(runs, request)
-        elif own := [
-            each for each in self._runs.of_job(request.caller.job) if each.record.index == request.index
-        ]:
-            gang = own[0] if own[0].record.restored else None
+        elif own := self._runs.of_call(request.caller.job, request.index):
+            gang = own if own.record.restored else None
         elif request.resume:
             record = resuming.to_resume(runs, self._state.jobs, request)
         if (record := gang.record if gang else record) and record.saved:
@@ -205,10 +208,10 @@ class BackupService:
         assert view
         notes += [
             f"It lacks run {each.id} of {each.name!r}, which no live node holds."
-            for each in self._backups.lost()
+            for each in filter(self._backups.is_lost, (gang.record for gang in self._runs.all.values()))
         ]
         notes += [f"It also has {copy.folder}, which {STRAY}." for copy in view.contents.strays]
-        if due := [each.id for each in self._uncopied(view)]:
+        if due := [each.id for each in self._uncopied(view, self._runs.all.names())]:
             notes.append(
                 f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."
             )
@@ -228,7 +231,7 @@ class BackupService:
                 return
         elif not self._backups.record:
             raise DataLostError(self._unrestored(record, "the cluster no longer has a backup"))
-        elif record in self._backups.lost():
+        elif self._backups.is_lost(record):
             raise DataLostError(self._unrestored(record, f"{self._backups.place} does not hold it"))
         elif failure and failure.is_damage and now - failure.last_at < RETRY_S:
             raise DataLostError(self._unrestored(record, failure.problem))
@@ -283,7 +286,7 @@ class BackupService:
             view
             and not view.claim.absence
             and run not in view.contents.known
-            and self._backups.subject != run
+            and run not in self._backups.ordered
         )
         if not self._backups.record:
             return
@@ -301,7 +304,9 @@ class BackupService:
 
     def _await_successors(self, run: str, view: View) -> None:
         """Its name may now mean a run that had left the backup."""
-        for each in self._uncopied(view):
+        name = self._removed.get(run)
+        for each in self._uncopied(view, self._runs.all.names() if name is None else [name]):
+            self._backups.hurry(each.id)
             if each.state != "open":
                 if problem := self._failures.problem(each.id, PATIENCE_S, LONGEST_RETRY_S, SILENCE_S):
                     raise ClusterUnavailableError(
@@ -310,8 +315,8 @@ class BackupService:
                     )
                 raise NotYet
 
-    def _uncopied(self, view: View) -> list[RunRecord]:
-        wanted = (each for records in self._backups.wanted().values() for each in records)
+    def _uncopied(self, view: View, names: list[str]) -> list[RunRecord]:
+        wanted = (each for records in self._backups.wanted(names).values() for each in records)
         return [
             each
             for each in wanted

@@ -1,12 +1,17 @@
 """The notes that submitted programs keep of their calls, for as long as their jobs can go on."""
 
+from collections import Counter
 from collections.abc import Callable, Collection
 
 from drumline.control.jobs.jobs import Jobs
 from drumline.control.machine.outbox import Outbox
 from drumline.control.machine.schema import CallRecord, JobRecord
 from drumline.control.runs.runs import Runs
+from drumline.errors import Error
 from drumline.protocol.call_messages import LISTED_BYTES, ListCalls, LoggedCall, NoteCall
+
+MAX_JOB_BYTES = 2**30
+SMALL_NOTE_BYTES = 16 * 2**10  # Never refused, so that a job at the limit can still say how it has ended.
 
 
 class CallNotes:
@@ -15,11 +20,19 @@ class CallNotes:
         self.on_note: Callable[[], None] = lambda: None
         self.on_step: Callable[[JobRecord, str, bool], None] = lambda job, step, runs_code: None
         self._by_job: dict[str, dict[int, CallRecord]] = {}
+        self._sizes: Counter[str] = Counter()
         for record in records:
             self._by_job.setdefault(record.job, {})[record.index] = record
+            self._sizes[record.job] += len(record.note)
 
     def note(self, request: NoteCall) -> None:
         job = self._jobs.current(request.caller).record
+        size = self._sizes[job.id] + self._growth(job.id, request.index, request.note)
+        if size > MAX_JOB_BYTES and len(request.note) > SMALL_NOTE_BYTES:
+            raise Error(
+                f"a job's steps, results and stored calls may take {MAX_JOB_BYTES >> 20:,} MiB in all. "
+                "Write large data to files, and return their paths"
+            )
         if request.exit_means not in (None, job.exit_means):  # First, as a crash may keep only one write.
             job.exit_means = request.exit_means
             self._outbox.save(job)
@@ -31,23 +44,28 @@ class CallNotes:
         if request.runs_code is not None:
             self.on_step(job, request.step, request.runs_code)
 
+    def _growth(self, job: str, index: int, note: bytes) -> int:
+        old = self._by_job.get(job, {}).get(index)
+        return len(note) - (len(old.note) if old else 0)
+
     def _keep(self, job: str, index: int, note: bytes) -> None:
+        self._sizes[job] += self._growth(job, index, note)
         record = CallRecord(f"{job}-{index}", job, index, note)
         self._by_job.setdefault(job, {})[record.index] = record
         self._outbox.save(record)
 
     def list(self, request: ListCalls) -> list[LoggedCall]:
         self._jobs.confirm(request.caller)
-        notes = {index: record.note for index, record in self._by_job.get(request.caller.job, {}).items()}
-        calls = {index: LoggedCall(index, note) for index, note in notes.items()}
-        for run in (gang.record for gang in self._runs.of_job(request.caller.job)):
-            state = "open" if run.may_reopen else run.state
-            calls[run.index] = LoggedCall(run.index, notes.get(run.index), run.id, run.name, state)
+        notes = self._by_job.get(job := request.caller.job, {})
+        runs = {gang.record.index: gang.record for gang in self._runs.of_job(job)}
         listed, size = [], 0
-        for index in sorted(calls):
-            if request.start <= index < request.stop and size < LISTED_BYTES:
-                listed.append(calls[index])
-                size += len(calls[index].note or b"")
+        for index in sorted(each for each in notes.keys() | runs if request.start <= each < request.stop):
+            call = LoggedCall(index, notes[index].note if index in notes else None)
+            if run := runs.get(index):
+                call = LoggedCall(index, call.note, run.id, run.name, "open" if run.may_reopen else run.state)
+            listed.append(call)
+            if (size := size + len(call.note or b"")) >= LISTED_BYTES:
+                break
         return listed
 
     def of_job(self, job: str) -> Collection[CallRecord]:
@@ -63,5 +81,6 @@ class CallNotes:
         return self._by_job.get(job, {}).keys()
 
     def forget(self, job: str) -> None:
+        del self._sizes[job]
         for record in self._by_job.pop(job, {}).values():
             self._outbox.delete(CallRecord, record.id)

@@ -1,7 +1,7 @@
 """What stays of a keyed job for good, so that its work is not done again once the job is forgotten."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -18,15 +18,17 @@ class Keys:
 
     def __init__(self, outbox: Outbox, records: list[KeyRecord]) -> None:
         self._outbox, self._records = outbox, {record.id: record for record in records}
-
-    @property
-    def finished(self) -> set[str]:
-        """As the backup names them."""
-        return {f"{each.id}-{each.work}" for each in self._records.values() if each.has_finished}
+        # Their exit codes, by the names that the backup gives them.
+        self.finished = {f"{each.id}-{each.work}": each.exit_code for each in records if each.has_finished}
 
     def keep(self, job: JobRecord) -> None:
-        if job.user_key and job.program and not self.is_closed(job):
-            self._add(KeyRecord(*digests_of(job.user_key, job.program), job.state == "finished"))
+        if job.user_key and job.program:
+            record = KeyRecord(*digests_of(job.user_key, job.program), job.state == "finished")
+            record.exit_code = (job.exit_code or 0) if record.has_finished else 0
+            if not self.is_closed(job) or (
+                record.exit_code and f"{record.id}-{record.work}" in self.finished
+            ):
+                self._add(record)
 
     def abandon(self, job: JobRecord) -> None:
         if not self.is_closed(job):
@@ -37,10 +39,11 @@ class Keys:
         record = self._records.get(_digest(job.user_key))
         return bool(record and record.has_finished)
 
-    def adopt(self, names: Iterable[str]) -> None:
-        for key, _, work in (name.partition("-") for name in names):
-            if key not in self._records:
-                self._add(KeyRecord(key, work, has_finished=True))
+    def adopt(self, names: Iterable[str], exit_codes: Mapping[str, int]) -> None:
+        for name in names:
+            key, _, work = name.partition("-")
+            if key not in self._records or (name in exit_codes and self.finished.get(name) == 0):
+                self._add(KeyRecord(key, work, True, exit_codes.get(name, 0)))
 
     def check_new(self, key: str, program: Program) -> None:
         """For a key whose job is forgotten or unfinished here."""
@@ -53,7 +56,7 @@ class Keys:
                 f"the key {key!r} belongs to a job with another program, series or arguments. {_ADVICE}"
             )
         if record.has_finished:
-            raise KeyFinishedError(f"a job with the key {key!r} has finished, and its output is gone")
+            raise KeyFinishedError.of(key, record.exit_code)
         raise Error(
             f"a job with the key {key!r} did a part of its work, and ended so long ago that the cluster no "
             f"longer knows which part. {_ADVICE}"
@@ -63,6 +66,8 @@ class Keys:
         if self._records.get(record.id) != record:
             self._records[record.id] = record
             self._outbox.save(record)
+            if record.has_finished:
+                self.finished[f"{record.id}-{record.work}"] = record.exit_code
 
 
 _ADVICE = "To run this one, give it another key"

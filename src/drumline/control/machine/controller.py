@@ -1,5 +1,6 @@
 """The leading controller, for one term: inputs go in, effects come out, and there is no I/O."""
 
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import partial
 
@@ -38,6 +39,7 @@ TICK_S = 0.1
 MAX_TICK_S = 0.2  # A longer gap means that this process was paused or overloaded, and does not count.
 NEWCOMERS_WAIT_S = 20.0
 OUTAGE_S = 5.0
+ASKED_PER_TICK = 20  # Of the requests that wait for one topic, so that they notice the time.
 _NEWCOMERS = messages.OpenJob, messages.Submit, messages.FindCheckpoint, messages.DeleteCheckpoint, RestoreRun
 
 
@@ -75,16 +77,14 @@ class Controller:
         self._stalls = Stalls(state, lambda job: self.board.waiting_for(job, self._awaited_by))
         self._nodes = NodeService(state, self._retry_waiting)
         self._program_handlers = ProgramService(state, self._moves, self.board).handlers | {
-            GetStatus: outbox.answering(lambda asked: self.board.status(self._awaited_by, asked.is_whole)),
+            GetStatus: lambda call, request: self.board.reply_status(call, request, self._awaited_by),
             Drain: lambda call, request: outbox.reply(call, self._draining.drain(request)),
             Vacating: self._draining.report,
             NoteHealth: lambda _, note: state.membership.note_health(note),
             messages.ConfirmRecords: self._confirm_records,
         }
         self.backups = Backups(state, stored)
-        self._backup_service = BackupService(
-            state, self.backups, self._vouching, self._awaited, self._retry_waiting
-        )
+        self._backup_service = BackupService(state, self.backups, self._vouching, self._awaited, self._wake)
         self.board.is_in_backup = self.backups.holds
         self._program_handlers |= self._backup_service.handlers
         self._faults = blame.Faults(stored)
@@ -92,7 +92,7 @@ class Controller:
         self._is_announced = False
         self._rebuilt_at: float | None = None
         self._is_current = False  # The records are known to be the newest.
-        self._waiting: list[Received] = []
+        self._waiting: dict[str, list[Received]] = defaultdict(list)  # By topic.
         self._silent_since = max(state.events.last_loaded_at, state.archive.last_loaded_at) or None
         state.events.add("leader elected", cluster.id, f"term {state.term}", self._silent_since)
         if RESTORED_KEY in stored:
@@ -219,8 +219,8 @@ class Controller:
                 self._outbox.reply(call)
             else:
                 raise FencedError("this node was declared dead, and must register again")
-        except NotYet:
-            self._waiting.append(event)
+        except NotYet as held:
+            self._waiting[held.topic].append(event)
         except Error as error:
             if call.id and not self.stale:  # A job that is unknown here may be known to a successor.
                 self._outbox.confirm_term()
@@ -266,7 +266,7 @@ class Controller:
         )
 
     def _awaited_by(self, job: str) -> str | None:
-        requests = (event.request for event in self._waiting)
+        requests = (event.request for event in self._waiting[""])
         is_held = any(
             each.caller.job == job and not self._vouching.can_answer(each)
             for each in requests
@@ -304,8 +304,13 @@ class Controller:
         self._outbox.reply(call, doubt is not None)
 
     def _retry_waiting(self) -> None:
-        waiting, self._waiting = self._waiting, []
-        for event in waiting:
+        for topic in list(self._waiting):
+            self._wake(topic, ASKED_PER_TICK if topic and not self.stale else None)
+
+    def _wake(self, topic: str, most: int | None = None) -> None:
+        woken = self._waiting[topic][:most]
+        del self._waiting[topic][:most]
+        for event in woken:
             self._receive(event)
 
     def _disconnect(self, peer: int, may_run: bool) -> None:
@@ -313,7 +318,9 @@ class Controller:
             if may_run:
                 self._nodes.hold_successors_back(member.info.id)
             self._nodes.node_died(member.info.id, "its connection closed")
-        self._waiting = [event for event in self._waiting if event.call.peer != peer]
+        for held in self._waiting.values():
+            held[:] = [event for event in held if event.call.peer != peer]
+        self.board.forget(peer)
         self._allocator.pools.disown(peer)
         self._state.jobs.detach(peer)
 

@@ -107,4 +107,10 @@ Effect = Reply | Refuse | Notify | Order | HangUp | EndProcesses | Write | Post
 
 
 class NotYet(Exception):
-    """The request cannot be decided until more is known. It is tried again, having changed nothing."""
+    """The request cannot be decided until more is known. It is tried again, having changed nothing.
+
+    With a topic, that is when the topic is woken, and now and then. Without one, it is at every tick.
+    """
+
+    def __init__(self, topic: str = "") -> None:
+        self.topic = topic

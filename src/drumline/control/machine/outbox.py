@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from drumline.control.machine.effects import Effect, Notify, Refuse, Reply, RequestId, Write
-from drumline.control.machine.schema import ClusterRecord, Record, dump
+from drumline.control.machine.schema import ClusterRecord, Record, RunRecord, dump
 from drumline.control.records.interface import MAX_BYTES_PER_WRITE, MAX_KEYS_PER_WRITE
 from drumline.control.records.sealed import ADDED_BYTES
 from drumline.errors import Error
@@ -33,6 +33,7 @@ class Outbox:
         self._effects: list[Effect] = []
         self._batches: deque[_Batch] = deque()
         self._writing = False
+        self.on_run: Callable[[RunRecord], None] = lambda record: None  # As it is saved.
 
     @property
     def is_idle(self) -> bool:
@@ -40,6 +41,8 @@ class Outbox:
 
     def save(self, record: Record) -> None:
         self.store(*dump(record))
+        if isinstance(record, RunRecord):
+            self.on_run(record)
 
     def delete(self, kind: type[Record], id: str) -> None:
         self.store(f"{kind.folder}/{id}", None)
@@ -62,6 +65,8 @@ class Outbox:
 
     def store(self, key: str, value: bytes | None) -> None:
         size = len(key) + len(value or b"") + ADDED_BYTES
+        if size > MAX_BYTES_PER_WRITE:  # Here it is known whose work that is, and the store would not know.
+            raise ValueError(f"the record {key} takes {size:,} bytes, of at most {MAX_BYTES_PER_WRITE:,}")
         batches = self._batches
         if (
             len(batches) <= self._writing

@@ -140,6 +140,7 @@ class KeyRecord(Record):
     folder = "key"
     work: str  # A digest of the script's name and its arguments.
     has_finished: bool
+    exit_code: int = 0  # If it has finished. 0.8.0 kept none.
 
 
 class Restored(Struct):
@@ -239,13 +240,21 @@ class BackupRecord(Record):
     was_claimed: bool = False  # A listing has shown a claim of this cluster.
     was_read: bool = False
     is_closed: bool = False  # The cluster may have runs of its own, so it adopts no more.
-    adopted: dict[int, tuple[int, RunVersion]] = {}  # By run: the claim and version of its copy.
+    adopted: dict[int, tuple[int, RunVersion]] = {}  # Of 0.8.0. Each is now an `AdoptedRecord`.
     unmarked: list[int] = []  # Runs that an operator has deleted, of which the backup does not say so yet.
     needs_listing: bool = False  # The records may be old, and have not been compared with the backup since.
     runs_listed: int | None = None  # The cluster's count of runs when that need arose.
     backup_id: str = ""  # Empty until it has been listed.
     has_moved: bool = False  # The place is another than at the last listing that was accepted.
     runs_when_left: int = 0  # The cluster's count of runs when it gave up the place, which is then empty.
+
+
+class AdoptedRecord(Record):
+    """The copy in the backup from which the run with this id came."""
+
+    folder = "adopted"
+    claim: int
+    version: RunVersion
 
 
 class CallRecord(Record):

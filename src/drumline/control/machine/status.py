@@ -1,10 +1,12 @@
 """The status that the command line and the dashboard show."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from itertools import islice
 from statistics import median_high, median_low
 
 from drumline.control.jobs.jobs import Job
 from drumline.control.jobs.watches import Watches
+from drumline.control.machine.effects import NotYet, RequestId
 from drumline.control.machine.history import summary_of
 from drumline.control.machine.schema import NodeRecord, RunRecord
 from drumline.control.machine.state import ClusterState
@@ -20,6 +22,7 @@ from drumline.protocol.status_messages import (
     GangState,
     GangStatus,
     GetMetrics,
+    GetStatus,
     GetTimeline,
     GetTraceback,
     GetWait,
@@ -39,7 +42,8 @@ SHORTAGES = {
 # The slowest rank is named if its rows and work exceed the median rank's by this share of a step.
 SLOWEST_MARGIN = 0.1
 OLD_REPORT_S = 5.0  # A program reports four times a second.
-DEAD_NODES_LISTED, JOBLESS_RUNS_LISTED = 1000, 200
+DEAD_NODES_LISTED, JOBLESS_RUNS_LISTED, RUNS_LISTED = 1000, 200, 1000  # Apart from running jobs' runs.
+RUNS_PER_TURN = 5000
 
 
 class StatusBoard:
@@ -52,6 +56,7 @@ class StatusBoard:
         self._outbox, self._timelines, self.demand = state.outbox, state.timelines, Demand(state)
         self.controllers: Callable[[], list[ControllerStatus]] = list
         self.is_in_backup: Callable[[RunRecord], bool] = lambda _: False
+        self._gathered: dict[RequestId, dict[str, GangStatus]] = {}  # For whole statuses, over several turns.
 
     def report(self, request: ReportProgress) -> None:
         job = self._jobs.current(request.caller)
@@ -91,18 +96,51 @@ class StatusBoard:
             return job.record.traceback
         return self._runs.get(request.id).record.error or ""
 
-    def status(self, held_for: Callable[[str], str | None] | None, is_whole: bool = False) -> Status:
+    def reply_status(
+        self, call: RequestId, request: GetStatus, held_for: Callable[[str], str | None]
+    ) -> None:
+        gathered = self._gathered.pop(call, {})
+        if request.is_whole:
+            listed = self._listed_runs()
+            left = [gang for id, gang in self._runs.all.items() if id not in listed and id not in gathered]
+            gathered |= {gang.record.id: self._gang(gang, is_whole=True) for gang in left[:RUNS_PER_TURN]}
+            if len(left) > RUNS_PER_TURN:
+                self._gathered[call] = gathered
+                raise NotYet
+        self._outbox.reply(call, self.status(held_for, request, gathered))
+
+    def forget(self, peer: int) -> None:
+        self._gathered = {call: runs for call, runs in self._gathered.items() if call.peer != peer}
+
+    def _listed_runs(self) -> set[str]:
+        newest = [gang.record for gang in islice(reversed(self._runs.all.values()), RUNS_LISTED)]
+        jobless = [each.id for each in newest if each.job not in self._jobs.all]
+        running = (gang.record.id for job in self._jobs.running for gang in self._runs.of_job(job))
+        return {*running, *(each.id for each in newest)} - set(jobless[JOBLESS_RUNS_LISTED:])
+
+    def status(
+        self,
+        held_for: Callable[[str], str | None] | None,
+        request: GetStatus | None = None,
+        old_runs: Mapping[str, GangStatus] = {},
+    ) -> Status:
         """`held_for` says for what the controller is holding back a job."""
+        is_whole, only_jobs = (request.is_whole, request.only_jobs) if request else (False, False)
         lacking = self._shortages()
         whole = ((info, info.slots) for info in self._membership.infos())
         measured = {node.id: node for node in self._membership.candidates(whole, 1)}
         known = [record for record in self._membership.records.values() if record.state != "removed"]
         dead = sorted((each for each in known if each.state != "alive"), key=lambda each: each.last_told or 0)
-        jobless = [id for id, gang in self._runs.all.items() if gang.record.job not in self._jobs.all]
         old_nodes = set() if is_whole else {record.id for record in dead[:-DEAD_NODES_LISTED]}
-        old_runs = set() if is_whole else set(jobless[:-JOBLESS_RUNS_LISTED])
+        listed, runs = (set(), {}) if only_jobs else (self._listed_runs(), self._runs.all)
+        gangs = [
+            self._gang(gang, is_whole) if id in listed else old_runs[id]
+            for id, gang in runs.items()
+            if id in listed or id in old_runs
+        ]
         known = [record for record in known if record.id not in old_nodes]
-        spare = self.demand.spare_nodes(wanted := self.demand.slots_wanted())
+        wanted = self.demand.slots_wanted()
+        spare = set() if only_jobs else self.demand.spare_nodes(wanted)
         return Status(
             self.controllers(),
             [self._node(record, measured.get(record.id), record.id in spare) for record in known],
@@ -110,10 +148,10 @@ class StatusBoard:
                 self._job(job, (held_for and held_for(id)) or lacking.get(id))
                 for id, job in self._jobs.all.items()
             ],
-            [self._gang(gang, is_whole) for id, gang in self._runs.all.items() if id not in old_runs],
+            gangs,
             slots_wanted=wanted,
             unlisted_nodes=len(old_nodes),
-            unlisted_gangs=len(old_runs),
+            unlisted_gangs=len(self._runs.all) - len(gangs),
         )
 
     def waiting_for(self, job: Job, held_for: Callable[[str], str | None]) -> str | None:
@@ -252,8 +290,8 @@ class StatusBoard:
         holders = self._copies.nodes_of(artifact) if artifact else []
         if saving and artifact and artifact.owner == record.id:
             holders = self._copies.earlier_holders(record.id)
-        if record.may_be_withdrawn and state == "finished":
-            state = "running"
+        if record.may_be_withdrawn and state == "finished":  # Its members have given their slots back.
+            state, members = "running", []
         is_moving = state == "running" and is_fresh and not progress.stall
         silent_s = self._silence_s(self._jobs.all[record.job]) if record.state == "open" else 0
         is_moving = is_moving and not silent_s

@@ -86,8 +86,7 @@ class Vouching:
         return False
 
     def _is_resume(self, request: messages.OpenRun) -> bool:
-        opened = self._runs.of_job(request.caller.job)
-        return request.resume and all(gang.record.index != request.index for gang in opened)
+        return request.resume and not self._runs.of_call(request.caller.job, request.index)
 
     def _run_meant(self, request: messages.OpenRun | messages.FindCheckpoint) -> GangRun | None:
         if isinstance(request, messages.FindCheckpoint):

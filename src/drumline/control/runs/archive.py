@@ -55,6 +55,10 @@ class Archive:
             run = self._run(record.run)
             run.metrics.apply(record.change)
             run.log.append(record.id)
+        self._points: dict[str, int] = {}  # Of the ended runs that have any, the oldest first.
+        self._all_points = 0
+        for id, run in self._runs.items():
+            self._count_points(id, run)
         self._stages = {record.id: record.stages for record in schema.load(stored, StagesRecord)}
         self._unstored_stages: dict[str, float] = {}  # Since when, by job.
         self._summaries = {record.id: record.summaries for record in schema.load(stored, SummariesRecord)}
@@ -65,6 +69,12 @@ class Archive:
 
     def progress(self, run: str) -> GangProgress:
         return self._runs[run].progress if run in self._runs else GangProgress(run)
+
+    def outcome(self, run: str) -> GangProgress:
+        """What another cluster is to show of it."""
+        last = self.progress(run)
+        metrics = last.metrics | self.metrics(run).latest()
+        return GangProgress(run, None, last.generation, last.epoch, last.epochs, last.step, metrics=metrics)
 
     def metrics(self, run: str) -> MetricHistory:
         return self._runs[run].metrics if run in self._runs else MetricHistory()
@@ -139,7 +149,7 @@ class Archive:
             run.progress,
             members=run.progress.members[:MEMBERS_KEPT] if has_ended else [],
             nodes=run.progress.nodes[:NODES_KEPT] if has_ended else [],
-            metrics=latest,
+            metrics=latest if run.metrics.series else run.progress.metrics,
             name=None,
         )
         self._outbox.save(ProgressRecord(id, brief, has_ended, self._wall_clock()))
@@ -147,6 +157,7 @@ class Archive:
             run.changed_from = 0
         if run.changed_from is not None:
             self._store_change(id, run, run.metrics.since(run.changed_from))
+        self._count_points(id, run)
         if has_ended:
             self._drop_oldest_metrics()
 
@@ -160,6 +171,7 @@ class Archive:
         self.drop_file_notes(id)
         if run := self._runs.pop(id, None):
             self._delete_log(run)
+            self._count_points(id, run)
             self._outbox.delete(ProgressRecord, id)
 
     def forget_members(self, id: str) -> None:
@@ -191,11 +203,16 @@ class Archive:
         while run.log:
             self._outbox.delete(MetricsRecord, run.log.pop(0))
 
+    def _count_points(self, id: str, run: _ArchivedRun) -> None:
+        points = run.metrics.count_points() if run.has_ended and run.log else 0
+        self._all_points += points - self._points.get(id, 0)
+        self._points[id] = points
+        if not points:
+            del self._points[id]
+
     def _drop_oldest_metrics(self) -> None:
-        points = 0
-        for run in reversed(self._runs.values()):
-            if run.has_ended and run.log:
-                points += run.metrics.count_points()
-                if points > POINTS_OF_ENDED_RUNS:
-                    run.metrics = MetricHistory()
-                    self._delete_log(run)
+        while self._all_points > POINTS_OF_ENDED_RUNS:
+            run = self._runs[id := next(iter(self._points))]
+            run.metrics = MetricHistory()
+            self._delete_log(run)
+            self._count_points(id, run)

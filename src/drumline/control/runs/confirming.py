@@ -72,8 +72,7 @@ class Confirming:
         if isinstance(request, messages.AdmitGang | messages.GetRun | RestoreRun):
             gangs = [self._runs.all[request.run]] if request.run in self._runs.all else []
         elif isinstance(request, messages.FindCheckpoint | messages.OpenRun | ListCalls):
-            unconfirmed = (gang for gang in self._runs.all.values() if gang.record.is_unconfirmed)
-            gangs = [gang for gang in unconfirmed if _may_name(request, gang.record)]
+            gangs = [gang for gang in self._runs.all.unconfirmed() if _may_name(request, gang.record)]
         elif isinstance(request, SyncBackup):
             return self._settle_without_waiting(is_current)
         else:
@@ -84,7 +83,7 @@ class Confirming:
 
     def _settle_without_waiting(self, is_current: bool) -> None:
         """For a request that waits for the backup, which gets only what is confirmed."""
-        for gang in self._runs.all.values():
+        for gang in self._runs.all.unconfirmed():
             if gang.record.may_be_withdrawn and gang.record.name is not None:
                 with contextlib.suppress(NotYet):
                     self._settle(gang, is_current)

@@ -24,7 +24,7 @@ COPIES_WANTED = 3
 MAX_REPAIRS_AT_ONCE = 32
 RETRY_S = 1.0
 COPY_STALL_S = 60.0  # Its last step is an fsync of all of it.
-SURVEY_S, SURVEYED_PER_TICK = 1.0, 50
+SURVEY_S, SURVEYED_PER_TICK, LOOKED_AT_PER_TICK = 1.0, 50, 500
 ACKNOWLEDGE_TIMEOUT_S = 120.0
 
 
@@ -80,7 +80,7 @@ class Copies:
         self._owners_on: dict[str, dict[str, None]] = {}
         self._unfinished: dict[str, None] = {}  # Owners that lack a copy or an acknowledgement.
         self._unsurveyed: list[str] = []  # The owners that this round of all has yet to look at.
-        self._next_survey_at = 0.0
+        self._next_survey_at, self._looked_until = 0.0, 0
         self._copying: dict[str, _Copying] = {}  # By owner.
         self._may_prune = False
         self._spared: tuple[Artifact, list[str]] | None = None  # With the nodes that held it.
@@ -144,7 +144,9 @@ class Copies:
 
     def add_needed_holders(self, nodes: set[str], order: dict[str, int]) -> None:
         """Add the first holders that give every artifact enough copies on these nodes."""
-        for copy_set in self._copy_sets.values():
+        # Most artifacts have the holders of some other.
+        alike = {(_is_program(each.artifact), *each.holders): each for each in self._copy_sets.values()}
+        for copy_set in (each for each in alike.values() if not each.holders.keys() <= nodes):
             kept = {id: member.info for id, member in copy_set.holders.items() if id in nodes}
             for id in sorted(copy_set.holders.keys() - nodes, key=lambda id: order.get(id, 0)):
                 if not self._will_do(kept, _is_program(copy_set.artifact)):
@@ -368,7 +370,11 @@ class Copies:
             id: None for id in self._unsurveyed[-SURVEYED_PER_TICK:] if id in self._copy_sets
         }
         del self._unsurveyed[-SURVEYED_PER_TICK:]
-        for owner in list(self._unfinished):
+        owners = list(self._unfinished)
+        if len(owners) > 2 * LOOKED_AT_PER_TICK:  # The latest at once, and the others in turn.
+            start = self._looked_until = (self._looked_until + LOOKED_AT_PER_TICK) % len(owners)
+            owners = list(dict.fromkeys(owners[-LOOKED_AT_PER_TICK:] + owners[start:][:LOOKED_AT_PER_TICK]))
+        for owner in owners:
             copy_set = self._copy_sets[owner]
             self._acknowledge(copy_set)
             while copy_set.waiters and copy_set.waiters[0][1] < now:

@@ -6,6 +6,7 @@ from drumline.control.jobs.jobs import Jobs
 from drumline.control.machine.effects import NotYet
 from drumline.control.machine.schema import RunRecord, number_of
 from drumline.control.runs.generations import GangRun
+from drumline.control.runs.index import RunIndex
 from drumline.errors import ResumeError
 from drumline.protocol.control_messages import (
     DATA_TERM,
@@ -23,7 +24,7 @@ def oldest_first(runs: Iterable[GangRun]) -> list[GangRun]:
     return sorted(runs, key=lambda gang: (gang.record.ranked_at, number_of(gang.record.id)))
 
 
-def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
+def find(runs: RunIndex, request: FindCheckpoint) -> GangRun | None:
     """The newest run of a name that has a checkpoint, or else the run with that id.
 
     A run that failed or was cancelled leaves a half-trained model, so an earlier finished one is preferred.
@@ -32,10 +33,10 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
         if not ((own := runs.get(request.name)) and request.parent):
             return own
         wanted_run = request.parent, own.record.name, "finished"
-        saved = (gang for gang in runs.values() if gang.record.saved)
+        saved = (gang for gang in runs.children_of(request.parent) if gang.record.saved)
         later = (g for g in saved if (g.record.parent, g.record.name, g.record.state) == wanted_run)
         return oldest_first([own, *later])[-1]
-    named = oldest_first(gang for gang in runs.values() if gang.record.name == request.name)[::-1]
+    named = oldest_first(runs.named(request.name))[::-1]
     named = [gang for gang in named if gang.record.saved]
     if any(gang.record.state == "finished" for gang in named):
         wanted = {"finished"} if request.prefers_finished else {"finished", "open"}
@@ -53,17 +54,17 @@ def find(runs: dict[str, GangRun], request: FindCheckpoint) -> GangRun | None:
     return named[0] if named else runs.get(request.name)
 
 
-def trained(runs: dict[str, GangRun], name: str | None) -> list[GangRun]:
+def trained(runs: RunIndex, name: str | None) -> list[GangRun]:
     """Those of a name that a resume could mean, the newest last."""
-    named = oldest_first(gang for gang in runs.values() if gang.record.name == name)
+    named = oldest_first(runs.named(name))
     return [gang for gang in named if gang.record.generations and not gang.record.deleted]
 
 
-def to_resume(runs: dict[str, GangRun], jobs: Jobs, request: OpenRun) -> RunRecord:
+def to_resume(runs: RunIndex, jobs: Jobs, request: OpenRun) -> RunRecord:
     """The run that `resume=True` continues. Raises `ResumeError` if there is none, or its terms differ."""
     if request.name is None:
         raise ResumeError("resume=True needs the name of the run to continue")
-    named = [gang.record for gang in oldest_first(g for g in runs.values() if g.record.name == request.name)]
+    named = [gang.record for gang in oldest_first(runs.named(request.name))]
     for record in named:
         if record.state == "open":
             job = jobs.running[record.job]

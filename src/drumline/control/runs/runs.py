@@ -15,6 +15,7 @@ from drumline.control.runs import resuming
 from drumline.control.runs.archive import Archive
 from drumline.control.runs.copies import Copies
 from drumline.control.runs.generations import GangRun, Generations
+from drumline.control.runs.index import RunIndex
 from drumline.control.scheduling.gang_queue import misfit
 from drumline.errors import Error, GangRefusedError
 from drumline.protocol.control_messages import (
@@ -27,6 +28,7 @@ from drumline.protocol.control_messages import (
     StoreSummaries,
 )
 from drumline.protocol.needs import Need
+from drumline.protocol.status_messages import GangProgress
 from drumline.protocol.types import Artifact, Caller
 from drumline.rpc.frames import FencedError
 
@@ -50,7 +52,8 @@ class Runs:
         self._cluster, self._forgotten = outbox.cluster, forgotten
         self._generations, self._copies, self._jobs, self._archive = generations, copies, jobs, archive
         self.is_reading: Callable[[], bool] = lambda: False  # Another cluster may be numbering runs.
-        self.all = {record.id: GangRun(record) for record in records}
+        self.all = RunIndex(records)
+        outbox.on_run = self.all.note
         self._of_workers = [gang for gang in self.all.values() if gang.record.opener]
         self._last_rank = max((record.ranked_at for record in records), default=0.0)
         self._by_job: dict[str, dict[int, GangRun]] = {}
@@ -64,9 +67,12 @@ class Runs:
     def of_job(self, job: str) -> list[GangRun]:
         return list(self._by_job.get(job, {}).values())
 
+    def of_call(self, job: str, index: int) -> GangRun | None:
+        return self._by_job.get(job, {}).get(index)
+
     def with_children(self, job: str) -> list[GangRun]:
         """Its own runs, and those that its child processes began."""
-        return [gang for gang in self.all.values() if job in (gang.record.job, gang.record.parent)]
+        return list(dict.fromkeys([*self.of_job(job), *self.all.children_of(job)]))
 
     def has_group(self, job: str) -> bool:
         return any(gang.record.live and gang.record.is_group for gang in self.of_job(job))
@@ -111,7 +117,7 @@ class Runs:
     def _kin_of(self, gang: GangRun) -> list[GangRun]:
         """The runs that may have trained past its checkpoint."""
         if gang.record.saved and not gang.owns_checkpoint:
-            return [each for each in self.all.values() if each.checkpoint_owner == gang.checkpoint_owner]
+            return self.sharing(gang.checkpoint_owner)
         return [gang]
 
     def _lives_before(self, gang: GangRun) -> tuple[tuple[float, float | None], ...]:
@@ -129,9 +135,9 @@ class Runs:
 
     def open(self, request: OpenRun) -> GangRun:
         job = self._jobs.current(request.caller).record.id
-        if (gang := self._by_job.get(job, {}).get(request.index)) and gang.record.may_reopen:
+        if (gang := self.of_call(job, request.index)) and gang.record.may_reopen:
             self._reopen(gang)
-        if gang := self._by_job.get(job, {}).get(request.index):
+        if gang := self.of_call(job, request.index):
             resuming.check_reopening(gang.record, request)
             if gang.record.memory != request.memory and not gang.record.live:
                 gang.record.slots_per_worker, gang.record.memory = self._need_of(request)
@@ -198,7 +204,7 @@ class Runs:
         return not record.ranked_at and any(
             (each.name, each.state, each.ranked_at) == (record.name, "finished", 0)
             and number_of(each.id) > number_of(record.id)
-            for each in (gang.record for gang in self.all.values())
+            for each in (gang.record for gang in self.all.named(record.name))
         )
 
     def follow_rank(self, record: RunRecord, ranked_at: float) -> None:
@@ -216,8 +222,9 @@ class Runs:
         """Make it the newest of its name."""
         record.ranked_at = self.next_rank()
 
-    def adopt(self, record: RunRecord) -> None:
+    def adopt(self, record: RunRecord, outcome: GangProgress) -> None:
         """Take in an ended run from the backup. No node holds its checkpoint yet."""
+        self._archive.note_progress(outcome, has_ended=True)
         self._last_rank = max(self._last_rank, record.ranked_at)
         self.all[record.id] = self._by_job.setdefault(record.job, {})[record.index] = GangRun(record)
         self._outbox.save(record)
@@ -227,7 +234,7 @@ class Runs:
     def give_to_job(self, record: RunRecord, job: str, index: int) -> None:
         """The job of an adopted run has been adopted too."""
         gang = self.all.setdefault(record.id, GangRun(record))
-        if self._by_job.get(record.job, {}).get(record.index) is gang:
+        if self.of_call(record.job, record.index) is gang:
             del self._by_job[record.job][record.index]
         record.job, record.index = job, index
         self._by_job.setdefault(job, {})[index] = gang
@@ -284,7 +291,9 @@ class Runs:
 
     def sharing(self, run: str) -> list[GangRun]:
         """Those whose checkpoint is this run's."""
-        return [gang for gang in self.all.values() if gang.checkpoint_owner == run]
+        owner = self.all.get(run)  # Only a run of its name can have resumed it.
+        kin = (self.all.named(owner.record.name) or [owner]) if owner else self.all.values()
+        return [gang for gang in kin if gang.checkpoint_owner == run]
 
     def go_back(
         self, older: Artifact, holders: list[str], volumes: list[list[str]], summaries: bytes
@@ -369,9 +378,7 @@ class Runs:
 
     def _users_of(self, failed: list[GangRun], job: str) -> list[GangRun]:
         """The runs that have resumed from these, whose next commits would prune that checkpoint."""
-        owners = {each.record.id for each in failed}
-        resumed = [each for each in self.all.values() if each.record.saved and not each.owns_checkpoint]
-        users = [each for each in resumed if each.checkpoint_owner in owners]
+        users = [user for each in failed for user in self.sharing(each.record.id) if user is not each]
         for user in users:
             if user.record.state == "open":
                 raise Error(
@@ -398,17 +405,11 @@ class Runs:
         self._archive.forget_job(job)
         for gang in self.of_job(job):
             self._archive.forget_members(gang.record.id)
-        jobless = [
-            g for g in self.all.values() if g.record.job not in self._jobs.all and not g.record.restored
-        ]
-        if not (spent := [gang for gang in jobless if not gang.owns_checkpoint]):
-            return
-        trained = [g for g in self.all.values() if g.record.generations and not g.record.deleted]
-        newest = {gang.record.name: gang for gang in resuming.oldest_first(trained)}
-        saved = {gang.record.name for gang in trained if gang.owns_checkpoint} - {None}
-        for gang in spent:
+        unsaved = (gang for gang in self.all.values() if not (gang.owns_checkpoint or gang.record.restored))
+        for gang in [g for g in unsaved if self._jobs.all.keys().isdisjoint((g.record.job, g.record.parent))]:
+            trained = resuming.trained(self.all, gang.record.name)
             # Without a newest run that saved nothing, `resume=True` would take an older run's model for its.
-            if gang.record.saved or gang.record.name not in saved or newest[gang.record.name] is not gang:
+            if gang.record.saved or trained[-1:] != [gang] or not any(g.owns_checkpoint for g in trained):
                 self._forget(gang)
 
     def _lose_checkpoint(self, gang: GangRun) -> None:
@@ -473,6 +474,7 @@ class Runs:
             self._forgotten.add(number_of(record.id))
             self._outbox.save(self._forgotten)
         self._outbox.delete(RunRecord, record.id)
-        del self.all[record.id], self._by_job[record.job][record.index]
+        self.all.remove(record)
+        del self._by_job[record.job][record.index]
         if not self._by_job[record.job]:
             del self._by_job[record.job]
