@@ -4,6 +4,7 @@ from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
+import polars as pl
 import pytest
 
 import drumline as dl
@@ -130,7 +131,6 @@ def test_it_keeps_its_last_object(loop, way):
     assert dl.load_checkpoint(name).state["best"].tolist() == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore finds its holders by what they hold")
 @pytest.mark.parametrize("way", ["restart", "resume"])
 def test_so_does_one_that_was_tracked_in_the_loop_and_had_no_holder_at_the_checkpoint(way):
     test_it_keeps_its_last_object(tracked_in_the_loop_and_let_go, way)
@@ -145,6 +145,7 @@ def tracked_by_the_helper_that_made_it(gang, epochs, fault):
     best = set_up()
     for epoch in gang.epochs(epochs):
         for _ in epoch.batches(20):
+            fault()
             best = best + (gang.step == 1)
 
 
@@ -153,10 +154,166 @@ def in_a_dict_that_is_replaced(gang, epochs, fault):
     gang.track(best=params["best"])
     for epoch in gang.epochs(epochs):
         for _ in epoch.batches(20):
+            fault()
             params = {"best": params["best"] + (gang.step == 1)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `track` looks for a name's holders")
-@pytest.mark.parametrize("loop", [tracked_by_the_helper_that_made_it, in_a_dict_that_is_replaced])
-def test_it_follows_a_holder_that_came_after_it_was_tracked(loop):
-    test_it_keeps_its_last_object(loop, "plain")
+def steps(gang, epochs, fault):
+    for epoch in gang.epochs(epochs):
+        for _ in epoch.batches(20):
+            fault()
+            yield gang.step == 1
+
+
+def in_a_tuple_that_is_replaced(gang, epochs, fault):
+    params = np.zeros(1), np.zeros(1)
+    gang.track(best=params[0])
+    for gain in steps(gang, epochs, fault):
+        params = params[0] + gain, params[1]
+
+
+def far_down(gang, epochs, fault):
+    tree = [[[[[[[np.zeros(1)]]]]]]]
+    gang.track(best=tree[0][0][0][0][0][0][0])
+    for gain in steps(gang, epochs, fault):
+        tree = [[[[[[[tree[0][0][0][0][0][0][0] + gain]]]]]]]
+
+
+def in_a_dict_that_is_only_assigned(gang, epochs, fault):
+    kept = {"best": np.zeros(1)}
+    gang.track(best=kept["best"])
+    for gain in steps(gang, epochs, fault):
+        if gain:
+            kept = {"best": np.ones(1)}
+
+
+def trained(gang, epochs, fault, weights, gain=1):
+    for is_step in steps(gang, epochs, fault):
+        weights = weights + gain * is_step
+    return weights
+
+
+def given_to_a_helper_that_has_the_loop(gang, epochs, fault):
+    gang.track(best=(best := np.zeros(1)))
+    return trained(gang, epochs, fault, best)
+
+
+def changed_after_that_helper(gang, epochs, fault):
+    gang.track(best=(best := np.zeros(1)))
+    best = trained(gang, epochs, fault, best, gain=4)
+    best = best / 4
+
+
+def passed_over_by_a_for_loop(gang, epochs, fault):
+    layers = [SimpleNamespace(w=np.zeros(1)) for _ in range(2)]
+    for layer in layers:
+        layer.rate = 1 if layer is layers[1] else 5
+    gang.track(best=layers[1].w)
+    for gain in steps(gang, epochs, fault):
+        for layer in reversed(layers):
+            layer.w = layer.w + layer.rate * gain
+
+
+def tracked_by_a_helper_in_the_loop(gang, epochs, fault):
+    def made():
+        gang.track(best=(first := np.zeros(1)))
+        return first
+
+    for _ in steps(gang, epochs, fault):
+        best = made() if gang.step == 0 else best + (gang.step == 15)  # noqa: F821, F841
+
+
+def assigned_by_a_closure(gang, epochs, fault):
+    def stepper():
+        def step(gain):
+            nonlocal best
+            best = best + gain
+
+        gang.track(best=(best := np.zeros(1)))
+        return step
+
+    step = stepper()
+    for gain in steps(gang, epochs, fault):
+        step(gain)
+
+
+def chosen_below_the_loop(gang, epochs, fault):
+    other = SimpleNamespace(best=(best := np.zeros(1)))
+    gang.track(best=best)
+    for gain in steps(gang, epochs, fault):
+        other.best += 2 * gain
+    best = best / 2
+
+
+@pytest.mark.parametrize("way", ["plain", "restart", "resume"])
+@pytest.mark.parametrize(
+    "loop",
+    [
+        *(tracked_by_the_helper_that_made_it, in_a_dict_that_is_replaced, in_a_tuple_that_is_replaced),
+        *(far_down, in_a_dict_that_is_only_assigned, given_to_a_helper_that_has_the_loop),
+        *(changed_after_that_helper, passed_over_by_a_for_loop, tracked_by_a_helper_in_the_loop),
+        *(assigned_by_a_closure, chosen_below_the_loop),
+    ],
+)
+def test_it_follows_the_ways_to_its_object(loop, way):
+    test_it_keeps_its_last_object(loop, way)
+
+
+@pytest.mark.parametrize("every", [500, 5000])
+def test_it_does_not_depend_on_when_checkpoints_are_taken(every):
+    def fit(gang):
+        gang.track(best=(best := np.zeros(1)))
+        for epoch in gang.epochs(9):
+            for _ in epoch.batches(1):
+                if gang.step in (999, 1000):
+                    best = np.ones(1) if gang.step == 999 else None  # noqa: F841
+
+    dl.train(fit, dl.range(120), workers=1, name=f"every {every}", checkpoint_every=every)
+    assert dl.load_checkpoint(f"every {every}").state == {"best": [1]}
+
+
+def in_a_dict_made_for_track(gang):
+    gang.track(model={"w": (w := np.zeros(1))})
+    for _ in gang.epochs(2):
+        w = w + 1
+
+
+def in_a_dict_that_is_not_used_again(gang):
+    state = {"w": (w := np.zeros(1))}
+    gang.track(model=state)
+    for _ in gang.epochs(2):
+        w = w + 1
+
+
+def made_a_series(gang):
+    gang.track(w=(w := np.zeros(1)))
+    for _ in gang.epochs(2):
+        w = pl.Series(w) + 1
+
+
+def tracked_zeros(gang):
+    gang.track(w=(w := np.zeros(1)))
+    return w
+
+
+def replaced_before_the_loop(gang):
+    w = tracked_zeros(gang) + 1
+    for _ in gang.epochs(2):
+        w += 1
+
+
+def replaced_without_a_loop(gang):
+    w = tracked_zeros(gang)
+    w = w + 1
+
+
+@pytest.mark.parametrize(
+    "fit",
+    [
+        *(in_a_dict_made_for_track, in_a_dict_that_is_not_used_again, made_a_series),
+        *(replaced_before_the_loop, replaced_without_a_loop),
+    ],
+)
+def test_a_name_that_would_stay_behind_is_refused(fit):
+    with pytest.raises(dl.GangFailedError, match=r"not clear which object to save: tracked '(w|model)'"):
+        dl.train(fit, dl.range(10), workers=1)

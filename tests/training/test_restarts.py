@@ -115,7 +115,7 @@ def test_a_tracked_name_is_refused_if_its_two_holders_part(both):
 
 
 @pytest.mark.parametrize("first_changes", [False, True])
-def test_a_tracked_name_leaves_a_namesake_only_if_that_no_longer_changes(first_changes):
+def test_a_tracked_name_is_refused_if_two_namesakes_part(first_changes):
     def fit(gang):
         other = {"w": (w := np.zeros(1))}
         gang.track(w=w)
@@ -124,28 +124,25 @@ def test_a_tracked_name_leaves_a_namesake_only_if_that_no_longer_changes(first_c
                 other["w"] = other["w"] + 2
                 w += first_changes
 
-    if first_changes:
-        with pytest.raises(dl.GangFailedError, match="tracked 'w' was held in two places"):
-            dl.train(fit, dl.range(20), workers=1)
-    else:
-        dl.train(fit, dl.range(20), workers=1, name="namesakes")
-        assert dl.load_checkpoint("namesakes").state == {"w": [8]}
+    with pytest.raises(dl.GangFailedError, match=r"tracked 'w' was held by 'w' and 'other\.w'"):
+        dl.train(fit, dl.range(20), workers=1)
 
 
 @pytest.mark.parametrize("agree", [False, True])
-def test_two_namesakes_that_are_both_rebound_must_agree(agree):
+def test_two_namesakes_that_are_both_rebound_must_hold_one_object(agree):
     def fit(gang):
         state = {"w": (w := np.zeros(1))}
         gang.track(w=w)
         for epoch in gang.epochs(1):
             for _ in epoch.batches(5):
-                state["w"], w = state["w"] + 1, state["w"] + agree
+                state["w"] = state["w"] + 1
+                w = state["w"] if agree else state["w"].copy()
 
     if agree:
         dl.train(fit, dl.range(20), workers=1, name="both rebound")
         assert dl.load_checkpoint("both rebound").state == {"w": [4]}
     else:
-        with pytest.raises(dl.GangFailedError, match="They now hold new objects that differ"):
+        with pytest.raises(dl.GangFailedError, match="which now hold different objects"):
             dl.train(fit, dl.range(20), workers=1)
 
 
@@ -158,7 +155,7 @@ def test_a_namesakes_copy_does_not_stand_for_a_dict_that_still_changes():
                 best["state"] = dict(state)
                 state["steps"] += 1
 
-    with pytest.raises(dl.GangFailedError, match="the first still changes"):
+    with pytest.raises(dl.GangFailedError, match="which now hold different objects"):
         dl.train(fit, dl.range(20), workers=1)
 
 

@@ -116,7 +116,7 @@ def test_the_final_checkpoint_never_has_a_copy_that_training_left_behind():
             if not epoch.index:
                 best["state"] = copy.deepcopy(state)
 
-    with pytest.raises(dl.GangFailedError, match="the first still changes"):
+    with pytest.raises(dl.GangFailedError, match="which now hold different objects"):
         dl.train(fit, workers=1)
 
 
