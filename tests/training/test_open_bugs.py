@@ -58,24 +58,6 @@ def test_a_restart_allows_a_query_to_put_together_a_name():
     assert train(fit, "built", 1) == [12]
 
 
-class Rule:
-    def __init__(self, weight):
-        self.weight = weight
-
-
-@known("such a member has no place by which to compare it", raises=pytest.fail.Exception)
-def test_an_edit_of_a_sets_member_that_is_hashed_by_address_is_refused():
-    def fit(gang, epochs, weight):
-        total, rules = 0, {Rule(weight)}
-        for _ in gang.epochs(epochs):
-            total += sum(each.weight for each in rules)
-        return total
-
-    train(lambda gang: fit(gang, 1, 1), "rules", 1)
-    with pytest.raises(dl.ResumeError, match="rules"):
-        train(lambda gang: fit(gang, 2, 5), "rules", 1, resume=True)
-
-
 def of_the_caller(name):
     """As a library may do."""
     return sys._getframe(1).f_globals[name]

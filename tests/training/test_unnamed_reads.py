@@ -108,7 +108,7 @@ def test_an_edit_is_refused_if_a_loop_hands_on_its_holder():
 
 def test_a_record_of_0_7_0_has_no_other_members_for_lacking_their_digest():
     now = record_of({"held": {Huber(1)}}, (), 0)
-    assert any(node.members for node in now.nodes)
+    assert any(node.inner for node in now.nodes)
     assert not compare(Record([Node(*node[:6]) for node in now.nodes]), now)[0]
 
 

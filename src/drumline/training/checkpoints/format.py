@@ -12,7 +12,7 @@ from drumline.errors import ResumeError
 from drumline.system.durable import Versioned
 from drumline.training.loader.resizing import Resize, Resizes
 
-VERSION = 7
+VERSION = 8
 OLDEST_RESUMED = 6  # A run that began in an earlier format can only be loaded, or started from.
 # Smaller blobs travel in messages and lie in the manifest, which saves a file and an fsync for each.
 MAX_INLINE_BYTES = 16 * 2**10

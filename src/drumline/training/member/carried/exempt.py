@@ -22,6 +22,9 @@ PROGRESS_BARS = "tqdm rich progressbar alive_progress fastprogress"
 _IDLE = """weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _abc threadpoolctl
     contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread
     functools.cached_property"""
+# Drumline's own, which stand for this process or for something that lies elsewhere.
+_OWN = "training.member runtime protocol lightning torch data.dataset"
+_HANDLES = frozenset(f"drumline.{each}" for each in _OWN.split())
 _EXEMPT = frozenset(
     f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROFILERS} {PROGRESS_BARS} {_IDLE}".split()
 )
@@ -41,6 +44,12 @@ def is_exempt(obj: Any) -> bool:
             return bool(obj.execute("pragma database_list").fetchone()[2])  # Else it lies in memory.
         return True
     return not _EXEMPT.isdisjoint(_names_of(type(obj)))  # type: ignore[arg-type]
+
+
+def is_handle(obj: object) -> bool:
+    """Say whether two set-ups may each have their own. All other values are compared."""
+    names = _names_of(type(obj))  # type: ignore[arg-type]
+    return type(obj) not in (io.StringIO, io.BytesIO) and (is_exempt(obj) or not _HANDLES.isdisjoint(names))
 
 
 def is_unwritten_database(obj: Any) -> bool:

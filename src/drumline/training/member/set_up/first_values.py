@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from drumline.pickled import StoredUnpickler
-from drumline.training.member.carried import arrays, mappings
+from drumline.training.member.carried import arrays, buffers, mappings
 from drumline.training.member.carried.kinds import CONTAINERS, contents, kind_of, native_base, put_back
 from drumline.training.member.set_up.record import (
     ENTRY,
@@ -65,6 +65,8 @@ class FirstValues:
         elif node.kind == self._now.nodes[pair.now].kind:
             if node.kind == "mapping":  # Its order differs.
                 self._contents(pair)
+            elif type(obj) in buffers.CLASSES:
+                buffers.set_state(obj, buffers.state_of(_loaded(node)))
             elif is_frame(obj):
                 vars(obj).update(each for each in vars(_loaded(node)).items() if each[0] in vars(obj))
             elif kind_of(obj) in CONTAINERS and node.kind == "whole":

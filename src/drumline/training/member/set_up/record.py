@@ -10,7 +10,7 @@ import zlib
 from collections import OrderedDict, deque
 from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass, field
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,8 +23,16 @@ from drumline.runtime.variables.declarations import PER_PROCESS
 from drumline.runtime.variables.recording import OwnModule
 from drumline.training.member.carried import arrays, instances, mappings
 from drumline.training.member.carried.code_words import is_a_name
-from drumline.training.member.carried.exempt import is_exempt
-from drumline.training.member.carried.kinds import PLAIN, Globals, Kind, are_plain, contents, kind_of
+from drumline.training.member.carried.exempt import is_handle
+from drumline.training.member.carried.kinds import (
+    PLAIN,
+    Globals,
+    Kind,
+    are_plain,
+    contents,
+    kind_of,
+    native_base,
+)
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
 from drumline.training.member.set_up import late_imports
@@ -33,7 +41,7 @@ from drumline.training.member.set_up.process import STEADY_CLOCKS
 # Past these sizes there is only a digest, so that checkpoints stay small.
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
 TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
-MOST_SHOWN, MOST_DEPTH = 60, 4
+MOST_SHOWN, SAMPLED = 60, 256
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
@@ -51,7 +59,7 @@ class Node(NamedTuple):
     held: int  # How many of the first edges are its contents.
     kept: Any  # A plain value in a list, or a pickle. For a large array, its type and shape.
     values: str = ""  # Of a table, whose summary also depends on how it lies in memory.
-    members: str = ""  # Of a set: the fields of its members, which its summary leaves out.
+    inner: str = ""  # "#" and a digest of what the summary and the edges leave out, such as a set's members.
 
 
 @dataclass
@@ -160,7 +168,7 @@ def compare(first: Record, now: Record) -> tuple[list[Pair], dict[int, int]]:
 
 def _are_equal(one: Node, other: Node) -> bool:
     has_same_values = bool(one.values) and one.values == other.values
-    is_alike = one.kind == other.kind and one.members in ("", other.members)  # 0.7.0 recorded none.
+    is_alike = one.kind == other.kind and (one.inner == other.inner or one.inner[:1] != "#")  # From format 8.
     return is_alike and (one.summary == other.summary or has_same_values)
 
 
@@ -182,6 +190,7 @@ class _Recorder:
     def __init__(self, saved_anyway: Collection[Hashable], room: int) -> None:
         self._saved_anyway, self._room = saved_anyway, room
         self._folder = os.path.join(os.getcwd(), "")  # The program's is another on each node.
+        self._within: list[int] = []  # The objects whose `_inner` is being found.
 
     def record(self, roots: dict[str, Any]) -> Record:
         made = Record([Node("roots", "attributes", "", {}, len(roots), None)], [roots])
@@ -196,6 +205,10 @@ class _Recorder:
         for node, (path, edges) in zip(made.nodes, children, strict=True):
             for step, child in edges.items():
                 node.edges[step] = by_path.get((*path, step)) or by_id[id(child)]
+        known = {id(made.objects[at]): path for path, at in by_path.items()}
+        for at, (node, obj) in enumerate(zip(made.nodes, made.objects, strict=True)):
+            if inner := self._inner(node, obj, known):
+                made.nodes[at] = node._replace(inner=f"#{_digest(inner)}")
         for at, obj in enumerate(made.objects):  # Last, so that frames take no room from the rest.
             if (node := made.nodes[at]).kind == "whole" and not node.kept and is_frame(obj):
                 made.nodes[at] = node._replace(kept=self._pickled(obj) if len(obj) <= KEPT_BYTES else None)
@@ -208,9 +221,7 @@ class _Recorder:
         name = class_name(cls)
         if kind == "value":
             return self._value(obj)
-        if (kind in ("fixed", "whole") and is_exempt(obj)) or (
-            kind == "fixed" and name.startswith("drumline.")
-        ):
+        if kind in ("fixed", "whole") and is_handle(obj):
             edges.clear()
             return Node(name, "exempt", "", {}, 0, None)
         if issubclass(cls, FunctionType | type | ModuleType) or (kind == "fixed" and callable(obj)):
@@ -234,7 +245,8 @@ class _Recorder:
             edges |= _by_place(obj, held, edges)
         elif kind in ("whole", "fixed") or cls is FunctionType:
             summary = _digest(summary_of(obj))
-            if kind == "whole" and (is_plain_container(obj) if is_flat(obj) else self._room > ALL_KEPT_BYTES):
+            has_room = self._room > ALL_KEPT_BYTES or cls in (io.StringIO, io.BytesIO)
+            if kind == "whole" and (is_plain_container(obj) if is_flat(obj) else has_room):
                 kept = self._pickled(obj)
             if kind == "whole" and (attributes := instances.attributes_of(obj)):
                 rest = dict(edges)
@@ -242,10 +254,44 @@ class _Recorder:
                 edges |= {key: each for key, each in attributes.items() if type(each) in PLAIN}
                 count = len(edges)
                 edges |= rest
-        is_of_objects = issubclass(cls, set | frozenset) and not are_plain(obj)
-        fields = [_fields_of(one) for one in obj if kind_of(one) == "attributes"] if is_of_objects else []
-        members = _digest(sorted(fields)) if any(fields) else ""
-        return Node(name, kind, summary, {}, count, kept, _digest_of_table(obj), members)
+        return Node(name, kind, summary, {}, count, kept, _digest_of_table(obj))
+
+    def _inner(self, node: Node, obj: Any, known: Mapping[int, Path]) -> object:
+        """What no other node describes. `known` has the paths of the objects that have nodes, by id."""
+        cls: Any = type(obj)
+        if node.kind in ("exempt", "value") or id(obj) in self._within[:-1]:
+            return None
+        if issubclass(cls, set | frozenset) and not are_plain(obj):
+            return sorted(self._parts_of(each, known) for each in obj)
+        if cls is BuiltinFunctionType:
+            return obj.__qualname__
+        if node.kind == "array" and _is_large_and_lent(obj):
+            places = np.linspace(0, obj.size - 1, SAMPLED, dtype=int)  # A mapped file may be of any size.
+            return arrays.digest_of(obj.flat[places] if mappings.file_of(obj) else obj)
+        if (
+            node.kind == "whole" and native_base(cls) is object and node.summary == _digest(None)
+        ):  # No pickle.
+            return self._parts_of(contents(obj, "attributes"), known)
+        return None
+
+    def _parts_of(self, obj: Any, known: Mapping[int, Path]) -> str:
+        def classify(path: Path, each: Any) -> Kind:
+            return "fixed" if id(each) in known and kind_of(each) not in IMMUTABLE else _classify(path, each)
+
+        parts, bare = list[object](), _Recorder((), 0)
+        for found in walk({"": obj}, classify, with_values=True):
+            if found.kind == "fixed" and id(found.obj) in known and kind_of(found.obj) != "fixed":
+                found.edges.clear()
+                parts.append((found.path, known[id(found.obj)]))
+                continue
+            node = bare._node(found)
+            self._within.append(id(found.obj))
+            inner = self._inner(node, found.obj, known)
+            self._within.pop()
+            parts.append((found.path, node.cls, node.values or node.summary, inner))
+            for step in "<class>", "<globals>":  # Edits of code are judged elsewhere.
+                found.edges.pop(step, None)
+        return _digest(parts)
 
     def _value(self, value: Any) -> Node:
         name = class_name(type(value))
@@ -263,7 +309,7 @@ class _Recorder:
         if not arrays.is_dense(array):
             return summary_of_array(array), None
         form = str(array.dtype), tuple(array.shape)
-        if arrays.is_read_only(array) and array.nbytes > TELLING_BYTES:  # Such as a mapped file.
+        if _is_large_and_lent(array):
             return str(form), None
         summary = summary_of_array(array)
         if array.nbytes > KEPT_BYTES or arrays.memory_of(array) in self._saved_anyway:
@@ -293,7 +339,13 @@ class _Bounded(io.BytesIO):
 
 
 def _classify(_: Path, obj: Any) -> Kind:
-    return "whole" if is_flat(obj) else kind_of(obj)
+    kind = kind_of(obj)
+    is_drumlines = kind == "fixed" and type(obj).__module__.startswith("drumline.") and not is_handle(obj)
+    return "whole" if is_drumlines or is_flat(obj) else kind
+
+
+def _is_large_and_lent(array: Any) -> bool:
+    return arrays.is_read_only(array) and array.nbytes > TELLING_BYTES
 
 
 def listed_per_process(obj: Any) -> Collection[str]:
@@ -332,18 +384,6 @@ def _digest_of_table(obj: Any) -> str:
         if pl.Object not in rows.dtypes:
             return _digest((form, str(rows.schema), arrays.digest_of(rows.hash_rows().to_numpy())))
     return ""
-
-
-def _fields_of(obj: Any, depth: int = 0) -> str:
-    """What an object that is hashed by its value holds. Any other comes back with a checkpoint."""
-    cls: Any = type(obj)
-    kind = kind_of(obj)
-    if kind == "value":
-        return str(summary_of(obj))
-    if depth > MOST_DEPTH or cls.__hash__ is object.__hash__:
-        return ""
-    parts = [_fields_of(each, depth + 1) for each in contents(obj, kind).values()]
-    return _digest((cls.__name__, sorted(parts) if issubclass(cls, set | frozenset) else parts))
 
 
 def _by_place(obj: Any, held: dict[Any, Any], edges: dict[Hashable, Any]) -> dict[Hashable, Any]:

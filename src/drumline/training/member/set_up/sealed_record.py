@@ -24,7 +24,7 @@ def masked(record: Record) -> Record | None:
             continue
         of_code.update(at for step, at in node.edges.items() if module_in(step) or str(step).endswith("()"))
         if index and node.kind != "exempt" and index not in of_code and may_hold_text(record.objects[index]):
-            nodes[index] = node._replace(summary="sealed", kept=False, values="", members="")
+            nodes[index] = node._replace(summary="sealed", kept=False, values="", inner="")
     return None if nodes == record.nodes else Record(nodes)
 
 
@@ -41,7 +41,7 @@ def fill_from(first: Record, now: Record) -> list[Pair]:
         if one[:2] != other[:2]:
             continue
         if one.kept is False:
-            one = one._replace(summary=other.summary, kept=other.kept, members=other.members)
+            one = one._replace(summary=other.summary, kept=other.kept, inner=other.inner)
             taken.append(pair)
         keys = {(_KEY, at): key for at, key in enumerate(other.edges) if _is_text(key)}
         steps: list[Any] = list(one.edges)

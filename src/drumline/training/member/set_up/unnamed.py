@@ -129,6 +129,6 @@ class Unnamed:
 def _note_of(value: Any) -> Note | None:
     with contextlib.suppress(Exception):  # Any object's own code may raise.
         _, root, *below = record_of({"": value}, (), KEPT_BYTES).nodes
-        parts = [(each.cls, each.values or each.summary, each.members, each.edges) for each in (root, *below)]
+        parts = [(each.cls, each.values or each.summary, each.inner, each.edges) for each in (root, *below)]
         return digest(ascii(parts)), tuple(root) if not below and type(root.kept) in (bytes, list) else None
     return None
