@@ -76,6 +76,9 @@ class Trainer(pl.Trainer):
     def fit(self, model: pl.LightningModule) -> None:
         """Train on the gang's rows, and validate on its validation rows. `model` is tracked as "model"."""
         self._check_callbacks()
+        for each in self.checkpoint_callbacks:  # Lightning has resolved the path, which is one process's.
+            if isinstance(each, callbacks.ModelCheckpoint) and each.dirpath:
+                each.dirpath = self.gang.adapter.tracker.folder.lasting(str(each.dirpath))
         model = _unwrapped(model)
         validates = "validation" in self.gang.adapter.datasets and is_overridden("validation_step", model)
         # Callbacks may copy the weights in `setup`. The strategy fills in the layers that are made there.

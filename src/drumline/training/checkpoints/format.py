@@ -178,6 +178,7 @@ class RankState(Struct, frozen=True):
     series: int = 0  # Tells the run, and those that resume it, from all others. New in format 5.
     tables: TablesByMoment = {}  # With this rank's rows.
     folder: Packed | None = None  # `gang.folder`, unless it is empty. New in format 7.
+    folder_origins: dict[str, tuple[str, str]] = {}  # Which file each of its names is. New in format 8.
 
     def digests(self) -> Iterator[str]:
         """Those of its tables are left out, since they are read only where they are needed."""

@@ -1,25 +1,51 @@
-"""Bytes and text in memory. They are restored in place, since a writer or an array may be attached."""
+"""Bytes and text in memory, or in a file without a name. They are restored in place, since a writer or an
+array may be attached."""
 
 import array
+import contextlib
 import csv
 import gc
 import io
+import os
+import stat
+from pathlib import Path
+from tempfile import SpooledTemporaryFile
 from typing import Any
 
 BYTES = frozenset({bytearray, array.array})
 CLASSES = BYTES | {io.StringIO, io.BytesIO}
+_STREAMS = io.TextIOWrapper, io.BufferedRandom, io.BufferedWriter, io.FileIO, SpooledTemporaryFile
+
+
+def is_buffer(obj: Any) -> bool:
+    return type(obj) in CLASSES or _bytes_behind(obj) is not None
 
 
 def state_of(obj: Any) -> Any:
     """None for any other object, and for a closed file."""
     if type(obj) in BYTES:
         return bytes(obj)
-    return obj.__getstate__() if type(obj) in (io.StringIO, io.BytesIO) and not obj.closed else None
+    if type(obj) in CLASSES:
+        return None if obj.closed else obj.__getstate__()
+    if (inner := _bytes_behind(obj)) is None:
+        return None
+    obj.flush()
+    is_in_memory = type(inner) is io.BytesIO
+    return inner.getvalue() if is_in_memory else Path(
+        f"/proc/self/fd/{inner.fileno()}"
+    ).read_bytes(), obj.tell()
 
 
 def is_writer(obj: Any) -> bool:
-    """Say whether it is a CSV writer whose text stays in memory, so that a new one would not do."""
-    return type(file_of(obj.writer if type(obj) is csv.DictWriter else obj)) in CLASSES
+    """Say whether it is a CSV writer whose text stays in a buffer, so that a new one would not do."""
+    return is_buffer(file_of(obj.writer if type(obj) is csv.DictWriter else obj))
+
+
+def is_encoder(obj: Any) -> bool:
+    """Say whether it writes to a buffer and holds a part back, as gzip does."""
+    if not issubclass(type(obj), io.IOBase) or type(obj) in (*_STREAMS, *CLASSES) or obj.closed:
+        return False
+    return any(map(is_buffer, getattr(obj, "__dict__", {}).values())) and bool(obj.writable())
 
 
 def file_of(writer: Any) -> io.IOBase | None:
@@ -30,7 +56,30 @@ def file_of(writer: Any) -> io.IOBase | None:
 
 
 def set_state(obj: Any, state: Any) -> None:
-    if isinstance(obj, io.IOBase):
-        obj.__setstate__(state)  # type: ignore[attr-defined]
-    else:
+    if type(obj) in BYTES:
         obj[:] = array.array(obj.typecode, state) if isinstance(obj, array.array) else state
+    elif type(obj) in CLASSES:
+        obj.__setstate__(state)
+    else:
+        (data, position), inner = state, _bytes_behind(obj)
+        obj.seek(0)
+        obj.truncate()
+        written = 0
+        while written < len(data):
+            written += inner.write(memoryview(data)[written:])
+        obj.flush()
+        obj.seek(position)
+
+
+def _bytes_behind(obj: Any) -> Any:
+    """The binary stream of an open temporary file, and None for any other object."""
+    if type(obj) not in _STREAMS:
+        return None
+    with contextlib.suppress(ValueError, OSError):  # It is closed, or has no descriptor.
+        inner = getattr(obj, "_file", obj)
+        if type(inner := getattr(inner, "buffer", inner)) is io.BytesIO:
+            return None if inner.closed else inner
+        status = os.fstat(inner.fileno())
+        is_nameless = inner.fileno() > 2 and stat.S_ISREG(status.st_mode) and not status.st_nlink
+        return inner if is_nameless and type(inner) in _STREAMS and inner.writable() else None
+    return None

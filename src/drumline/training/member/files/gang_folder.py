@@ -1,9 +1,12 @@
 """`gang.folder`: a rank's own files, which are saved and restored like its variables."""
 
+import contextlib
 import fcntl
 import os
+import posixpath
 import shutil
 import stat
+import time
 from pathlib import Path
 from typing import Any
 
@@ -17,9 +20,13 @@ from drumline.training.member.files.open_files import Buffers, OpenFile
 # Variables keep paths in it, so its path must be the same in every process, even in two on one host.
 _DESCRIPTOR = 1000
 _PATH = Path(f"/proc/self/fd/{_DESCRIPTOR}")
-# By name, each folder before its contents: the mode, the time of change, a file's bytes or a link's text, and
-# then the position of each of its writers.
+_ASIDE = _PATH / ".drumline-restoring"
+_TICK_S, _MOST_TICKS, _MOST_LINKS = 0.001, 12, 40
+# By name, oldest first: the mode, the time of change, a file's bytes or a link's text, and then the position
+# of each of its writers.
 Contents = dict[str, tuple[Any, ...]]
+# By name, which file it is: the loop at whose beginning it was there, if any, and its first name then.
+Origins = dict[str, tuple[str, str]]
 
 
 class GangFolder:
@@ -28,7 +35,8 @@ class GangFolder:
     def __init__(self) -> None:
         self.name = FOLDER_NAME + os.urandom(8).hex()
         self._real: Path | None = None
-        self._buffers = Buffers()
+        self.buffers = Buffers()
+        self._origins: dict[int, tuple[str, str]] = {}  # By inode.
 
     @property
     def path(self) -> Path:
@@ -41,68 +49,127 @@ class GangFolder:
             self._real = real
         return _PATH
 
-    def capture(self) -> Contents:
+    def lasting(self, path: str) -> str:
+        """Undoes what `realpath` makes of a path in it."""
+        _, name, rest = path.partition(f"/{self.name}")
+        return f"{_PATH}{rest}" if name else path
+
+    def note_origins(self, loop: str) -> None:
+        """Call where a loop begins. The code above it runs again, and may open, map or link these files."""
+        earlier = {inode: each for inode, each in self._origins.items() if each[0] != loop}
+        self._origins = {
+            found.st_ino: (loop, name) for name, found in reversed(self._files().items())
+        } | earlier
+
+    def capture(self) -> tuple[Contents, Origins]:
         if not self._real:
-            return {}
-        written = self._buffers.flush(self._holds)
+            return {}, {}
+        written, entries = self.buffers.flush(self._holds), self._entries()
         contents: Contents = {}
-        for path in sorted(_PATH.rglob("*")):
-            found = path.lstat()
+        for name, found in sorted(entries.items(), key=lambda entry: entry[1].st_ctime_ns):
             data: Any = None
             if stat.S_ISREG(found.st_mode):
-                data = np.fromfile(path, np.uint8)
+                data = np.fromfile(_PATH / name, np.uint8)
             elif stat.S_ISLNK(found.st_mode):
-                data = os.readlink(path)
+                data = os.readlink(_PATH / name)
             elif not stat.S_ISDIR(found.st_mode):  # A pipe or a socket holds nothing.
                 continue
-            name = str(path.relative_to(_PATH))
-            positions = [os.lseek(fd, 0, os.SEEK_CUR) for fd in self._writers_of(name, written)]
+            positions = [os.lseek(fd, 0, os.SEEK_CUR) for fd in _writers_of(found, written)]
             contents[name] = found.st_mode, found.st_mtime_ns, data, *positions
-        return contents
+        known, files = (
+            dict(self._origins),
+            (each for each in entries.items() if stat.S_ISREG(each[1].st_mode)),
+        )
+        return contents, {name: known.setdefault(found.st_ino, ("", name)) for name, found in files}
 
-    def obstacle(self) -> str | None:
-        """Call after `capture`."""
-        return self._buffers.obstacle()
-
-    def restore(self, contents: Contents) -> None:
-        """A file keeps its inode, since set-up may have opened it, and its writers get their positions."""
+    def restore(self, contents: Contents, origins: Origins) -> None:
+        """A file that code above the loop made keeps its inode, and its writers get their positions."""
         if not (contents or self._real):
             return
-        top, written = self.path, self._buffers.flush(self._holds)
-        for path in sorted(top.rglob("*"), reverse=True):
-            kind, saved = stat.S_IFMT(path.lstat().st_mode), contents.get(str(path.relative_to(top)), (0,))
-            if kind == stat.S_IFLNK or (kind == stat.S_IFREG and not stat.S_ISREG(saved[0])):
-                path.unlink()
-            elif kind == stat.S_IFDIR and not stat.S_ISDIR(saved[0]):
-                shutil.rmtree(path)
-            elif kind in (stat.S_IFREG, stat.S_IFDIR):
-                path.chmod(0o700)
-        for name, (mode, _, data, *_) in contents.items():
+        top, written = self.path, self.buffers.flush(self._holds)
+        for name, found in self._entries().items():
+            if stat.S_IFMT(found.st_mode) in (stat.S_IFREG, stat.S_IFDIR):
+                (top / name).chmod(0o700)
+        files = self._files()
+        # Format 7 has no origins, so there a name keeps its file.
+        has = {name: self._origins.get(each.st_ino) if origins else name for name, each in files.items()}
+        wanted = {name: origins.get(name, name) for name, each in contents.items() if stat.S_ISREG(each[0])}
+        sources: dict[object, Path] = {
+            origin: top / name for name, origin in has.items() if wanted.get(name, 0) == origin
+        }
+        entries = self._entries()
+        _ASIDE.mkdir()
+        for at, (name, found) in enumerate(reversed(entries.items())):
+            if name in has and wanted.get(name, 0) != has[name]:
+                sources.setdefault(has[name], (top / name).rename(_ASIDE / str(at)))
+            elif stat.S_ISLNK(found.st_mode):
+                (top / name).unlink()
+            elif stat.S_ISDIR(found.st_mode) and not stat.S_ISDIR(contents.get(name, (0,))[0]):
+                shutil.rmtree(top / name)
+        for name, (mode, _, data, *_) in sorted(contents.items()):
             if stat.S_ISDIR(mode):
                 (top / name).mkdir(exist_ok=True)
             elif stat.S_ISLNK(mode):
                 (top / name).symlink_to(data)
             else:
+                source = sources.setdefault(wanted[name], top / name)
+                if source != top / name and not (top / name).exists():
+                    source.rename(top / name) if source.parent == _ASIDE else os.link(source, top / name)
+                sources[wanted[name]] = top / name
                 (top / name).write_bytes(data)
-        for name, (mode, changed_ns, *_) in reversed(contents.items()):
-            if not stat.S_ISLNK(mode):
-                (top / name).chmod(stat.S_IMODE(mode))
-            os.utime(top / name, ns=(changed_ns, changed_ns), follow_symlinks=False)
+        shutil.rmtree(_ASIDE)
+        _set_modes_and_times(contents)
         positions = {each.fd: os.fstat(each.fd).st_size for each in written}
         for name, (_, _, _, *first) in contents.items():
-            positions |= zip(self._writers_of(name, written), first, strict=False)
-        self._buffers.move(positions)
+            positions |= zip(_writers_of((top / name).lstat(), written), first, strict=False)
+        self.buffers.move(positions)
 
     def remove(self) -> None:
         if self._real:
             shutil.rmtree(self._real, ignore_errors=True)
 
-    def _writers_of(self, name: str, written: list[OpenFile]) -> list[int]:
-        return sorted(each.fd for each in written if each.path.endswith(f"/{self.name}/{name}"))
+    def _entries(self) -> dict[str, os.stat_result]:
+        """Each folder before its contents."""
+        paths = sorted(_PATH.rglob("*")) if self._real else []
+        return {str(path.relative_to(_PATH)): path.lstat() for path in paths}
+
+    def _files(self) -> dict[str, os.stat_result]:
+        return {name: found for name, found in self._entries().items() if stat.S_ISREG(found.st_mode)}
 
     def _holds(self, path: str) -> bool:
         return f"/{self.name}/" in path
 
 
+def _writers_of(file: os.stat_result, written: list[OpenFile]) -> list[int]:
+    return sorted(each.fd for each in written if each.inode == file.st_ino)
+
+
+def _set_modes_and_times(contents: Contents) -> None:
+    """A file's `ctime` cannot be set, so each is touched in a later tick of the clock than the one before."""
+    last = last_changed_ns = 0
+    for name, (mode, changed_ns, *_) in contents.items():
+        if not stat.S_ISLNK(mode):
+            (_PATH / name).chmod(stat.S_IMODE(mode))
+        for _ in range(_MOST_TICKS):
+            os.utime(_PATH / name, ns=(changed_ns, changed_ns), follow_symlinks=False)
+            if (now := (_PATH / name).lstat().st_ctime_ns) > last or changed_ns == last_changed_ns:
+                break
+            time.sleep(_TICK_S)
+        last, last_changed_ns = now, changed_ns
+
+
 def files_in(contents: Contents) -> dict[str, bytes]:
-    return {name: bytes(data) for name, (mode, _, data, *_) in contents.items() if stat.S_ISREG(mode)}
+    """With the links that lead to a file inside the folder."""
+    files = {}
+    for name in sorted(contents):
+        target = name
+        with contextlib.suppress(KeyError):
+            for _ in range(_MOST_LINKS):
+                mode, _, data, *_ = contents[target]
+                if not stat.S_ISLNK(mode):
+                    break
+                target = posixpath.normpath(posixpath.join(posixpath.dirname(target), data))
+                target = target.removeprefix(f"{_PATH}/")
+            if stat.S_ISREG(mode):
+                files[name] = bytes(data)
+    return files

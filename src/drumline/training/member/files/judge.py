@@ -57,6 +57,9 @@ class Judge:
         self._changed: tuple[set[str], set[str]] | None = None  # Once the driver has heard of enough reads.
         self._own: dict[str, Place | None] = {}  # What this process has changed, and where it was replaced.
         self._touched: set[str] = set()  # Since the last snapshot.
+        self._measured: dict[
+            str, tuple[int, int] | None
+        ] = {}  # Each of its own, as the last snapshot found it.
         self._missing: dict[str, Status] = {}
         self._lines, self._shown = (
             RepeatedLines({}, self._is_alone, self._on_cut),
@@ -71,16 +74,16 @@ class Judge:
         self._take(terms)
         self._saved_files, self._of_set_up = SavedFiles(checkpoint) if checkpoint else None, first
 
-    def put_back(self, saved: dict[str, Saved]) -> list[str]:
+    def put_back(self, saved: dict[str, Saved], may_cut: bool) -> list[str]:
         """Ends the guard. Returns the paths of those files that it has put back."""
         files, self._saved_files, paths = self._saved_files, None, []
         for name, (size, digest) in saved.items() if files else ():
             path = self._terms.path_of(name)
             if files and files.has_copy(path):
-                files.put_back(path, size if digest is None and self._is_alone(path) else None)
+                files.put_back(path, size if may_cut and digest is None and self._is_alone(path) else None)
                 paths.append(path)
                 self._lines.forget(path)
-                if digest is None and name in self._own:
+                if digest is None:
                     self._own[name] = None
         return paths
 
@@ -124,9 +127,15 @@ class Judge:
         return found
 
     def save(self, held: set[str]) -> dict[str, Saved | None]:
-        """Of the files that have changed since the last call, or are `held` open. None if one has gone."""
+        """Of the files that have changed since the last call, or are `held` open. None if one has gone.
+
+        A write through a descriptor is not seen, so all that this process has changed are looked at.
+        """
         saved: dict[str, Saved | None] = {}
-        for name in self._touched | (self._own.keys() & held):
+        stamps = {name: _stamp_of(self._terms.path_of(name)) for name in self._own}
+        grown = {name for name, stamp in stamps.items() if stamp != self._measured.get(name)}
+        self._measured = stamps
+        for name in self._touched | grown | (self._own.keys() & held):
             path = self._terms.path_of(name)
             if name in held:
                 self._own[name] = None
@@ -471,6 +480,13 @@ def _flags_of(question: seccomp.Question) -> int:
         return int(struct.unpack("Q", question.read(question.arguments[0], 8))[0])
     fixed = {"creat": os.O_WRONLY | os.O_CREAT | os.O_TRUNC, "truncate": os.O_WRONLY}
     return fixed.get(question.call, question.arguments[0])
+
+
+def _stamp_of(path: str) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        found = os.stat(path)
+        return (found.st_size, found.st_mtime_ns) if stat.S_ISREG(found.st_mode) else None
+    return None
 
 
 def _size_of(path: str) -> int | None:

@@ -49,6 +49,7 @@ class FileWatch:
         self._saved: dict[str, Saved] = {}
         self._of_set_up: dict[str, int | None] | None = None  # The first digests of the files that it wrote.
         self._doubted_from: float | None = None
+        self._are_measured = True  # Up to format 7, a size may be that of an earlier checkpoint.
         self._unsynced: set[str] = set()
         self._mailbox: Mailbox | None = None
         self._is_on = False  # From the loop's beginning.
@@ -122,6 +123,7 @@ class FileWatch:
                 path := terms.path_of(name) if "changed" in state else os.path.realpath(name)
             ):
                 self._saved[terms.name_of(path)] = saved
+        self._are_measured = "are measured" in state
         statuses = state.get("statuses", {}).items()
         self._statuses = {name: Status(*each) for name, each in statuses if name in self._saved}
         if launch.sender.replica:
@@ -158,7 +160,7 @@ class FileWatch:
         """Call once no rank has code left that runs again. Its files become what saved steps left."""
         if self.follows_a_start:
             held = self._buffers.flush(self._is_watched) if self._saved else []
-            paths = self._ask("put_back", self._saved)
+            paths = self._ask("put_back", self._saved, self._are_measured)
             self._buffers.move(
                 {each.fd: os.lseek(each.fd, 0, os.SEEK_END) for each in held if each.path in paths}
             )
@@ -167,7 +169,7 @@ class FileWatch:
 
     def obstacle(self) -> str | None:
         """Call after `saved`."""
-        return self._buffers.obstacle() if self.changes else None
+        return self._buffers.obstacle if self.changes else None
 
     def enter(self, step: int, epoch: int, is_below: bool) -> None:
         """Call before the user's code runs, from the loop's beginning on."""
@@ -203,7 +205,12 @@ class FileWatch:
             if files := [name for name, now in changed.items() if now and now[0] is not None]:
                 self._statuses |= self._ask("statuses", files)
         statuses = {name: tuple(each) for name, each in self._statuses.items()}
-        state = {"changed": self._saved, "statuses": statuses, "of set-up": self._of_set_up or {}}
+        state: dict[str, Any] = {
+            "changed": self._saved,
+            "statuses": statuses,
+            "of set-up": self._of_set_up or {},
+        }
+        state |= {"are measured": bool(self._saved)}
         return state | ({} if self._doubted_from is None else {"doubted from": self._doubted_from})
 
     def sync(self, others: Iterable[str]) -> None:

@@ -35,6 +35,7 @@ from drumline.training.member.carried.kinds import (
 )
 from drumline.training.member.carried.marks import is_flat, summary_of
 from drumline.training.member.carried.walk import Found, Path, walk
+from drumline.training.member.files.judge import FOLDER_NAME
 from drumline.training.member.set_up import late_imports
 from drumline.training.member.set_up.process import STEADY_CLOCKS
 
@@ -45,6 +46,7 @@ MOST_SHOWN, SAMPLED = 60, 256
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
+_GANG_FOLDER = re.compile(rf"(?<=')/[^']*/{FOLDER_NAME}\w+")  # As `resolve` gives it in one process.
 _WRAPPED = "connect", "stat", "lstat", "access", "readlink", *STEADY_CLOCKS
 _WRAPPERS = [f"builtins:function {name}" for name in _WRAPPED]
 IMMUTABLE = ("value", "link", "fixed")
@@ -297,7 +299,7 @@ class _Recorder:
         name = class_name(type(value))
         summary = repr(value) if type(value) is int and abs(value) < 2**256 else summary_of(value)
         summary = summary.replace(self._folder, "").replace(self._folder[:-1] + "'", ".'")
-        summary = _PROGRAMS_COPY.sub("<program>", summary)
+        summary = _GANG_FOLDER.sub("<gang.folder>", _PROGRAMS_COPY.sub("<program>", summary))
         if len(summary) <= MOST_SHOWN and type(value) in (bool, float, int, str, type(None)):
             return Node(name, "value", summary, {}, 0, [value])
         kept = self._pickled(value, is_counted=len(summary) > 4096)
