@@ -41,7 +41,7 @@ BY_ROWS = {
     "equal class weights": lambda x, y, w: cross_entropy(x, y, torch.full((3,), 2.0)),
     "mixup": lambda x, y, w: y.sum() * cross_entropy(x, y),
     "a term on one rank": lambda x, y, w: cross_entropy(x, y) + (w.mean() if y.sum() == 1 else 0),
-    "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y),
+    "compiled rows": lambda x, y, w: torch.compile(each_row, backend="aot_eager")(x, y).mean(),
     "one padding in each row": lambda x, y, w: cross_entropy(
         torch.stack([x, x], 2), torch.stack([y, 0 * y - 100], 1)
     ),
@@ -63,11 +63,11 @@ BY_OTHERS = {
     "a second term": lambda x, y, w: cross_entropy(x, y) + x[y > 0].square().mean(),
     "two means": lambda x, y, w: (each_row(x, y) * CLASSES[y]).mean() / CLASSES[y].mean(),
     "two heads": lambda x, y, w: torch.stack([cross_entropy(each, y, CLASSES) for each in (x, -x)]).sum(),
+    "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y, CLASSES),
 }
 HIDDEN = {
     "scaled beforehand": lambda x, y, w: (each_row(x, y) * (CLASSES[y] / CLASSES[y].sum())).sum(),
     "a reciprocal": lambda x, y, w: (each_row(x, y) * (y > 0)).sum() * (1 / (y > 0).sum()),
-    "compiled": lambda x, y, w: torch.compile(cross_entropy, backend="aot_eager")(x, y, CLASSES),
 }
 
 
@@ -268,8 +268,8 @@ UNREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it
 @pytest.mark.parametrize(
     "way",
     [
-        *(*TRAINERS, "weighted", "large", "sparse", "skips"),
-        *(pytest.param(each, marks=UNREAD) for each in ("grad", "no hook")),
+        *(*TRAINERS, "weighted", "large", "sparse", "skips", "no hook"),
+        pytest.param("grad", marks=UNREAD),
     ],
 )
 def test_a_divisor_that_first_shows_late_is_refused(connected, way):
@@ -305,7 +305,7 @@ AVERAGES = "dl.torch.average_gradients(gang, model, weighted=True)"
     [
         pytest.param(f"dl.torch; {ADDS_UP}; {AVERAGES}", 8, id="read"),
         pytest.param(f"{ADDS_UP}; {AVERAGES}", 8, id="before the import", marks=UNREAD),
-        pytest.param("dl.torch.shared_backward(gang, model, loss_of, batch)", 8, id="pieces", marks=UNREAD),
+        pytest.param("dl.torch.shared_backward(gang, model, loss_of, batch)", 8, id="pieces"),
         pytest.param(
             f"dl.torch; {ADDS_UP}; gang.step == {losses.MOST_BATCHES} and {AVERAGES}",
             4 * (losses.MOST_BATCHES + 1),

@@ -4,17 +4,19 @@ import contextlib
 import ctypes
 import functools
 import math
+import threading
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Callable, Collection, Iterator, Sequence
+from itertools import compress, pairwise
+from types import SimpleNamespace
 from typing import Any, SupportsFloat, cast
 
 import numpy as np
 import torch
 from torch._compile import _disable_dynamo
 
-from drumline.torch.weights import checked
+from drumline.torch.weights import checked, refuse_two_batches
 from drumline.training.member.handle import Gang, running
 
 NO_BITS = np.zeros(0, np.float32)
@@ -22,29 +24,93 @@ MOST_BATCHES = 1024  # Kept for the next averaging, which a loop that averages b
 _STATED = "drumline: stated"  # In the metadata of what `mean_by` returns.
 # A batch without the rare class would not show that sum as a number.
 _BY_CLASS = "the sum of its rows' class weights"
+_COMPILED = "a number that compiled code hides"
+_COMPILED_NODE = "CompiledFunctionBackward"
 _MEAN = 1  # Of a loss's `reduction`.
 _LINEAR = "MeanBackward", "SumBackward", "MulBackward", "DivBackward", "NegBackward", "StackBackward"
 
 Divisor = float | str  # A text is one that the number of rows has no part in.
 
 
+class _Piece(threading.local):
+    stated: list[tuple[torch.Tensor, float]] | None = None  # While `shared_backward` computes a loss.
+
+
+piece = _Piece()
+_pass = SimpleNamespace(has_summed=False, is_checked=False, counts_on_rows=False)  # Of this backward pass.
+
+
 @_disable_dynamo
 def mean_by(gang: Gang, mean: torch.Tensor, weight: SupportsFloat) -> torch.Tensor:
-    """Scale a mean by `weight`, so that averaging by rows gives the mean over all ranks. A collective call.
+    """Scale a mean by `weight`, so that averaging gives the mean over all ranks. A collective call.
 
-    It changes nothing outside a training batch.
+    Outside a training batch its value stays, and a backward pass makes the call and scales its gradient.
     """
-    rows = gang.batch_rows
-    if rows is None or gang.size == 1 or gang.adapter.is_validating:
+    if piece.stated is not None:
+        piece.stated.append((mean, checked(weight)))
         return mean
-    own = checked(weight) if rows else 0
-    all_rows, total = gang.all_reduce(torch.tensor([rows, own], dtype=torch.float64).numpy())
-    if mean.grad_fn and not own:  # It has divided by zero.
-        mean.grad_fn.register_hook(lambda made, _: tuple(g if g is None else g.nan_to_num() for g in made))
-    scaled = mean * float(own * all_rows / (total * rows)) if own else mean.nan_to_num() * 0
+    rows, is_training = gang.batch_rows, gang.batch_rows is not None and not gang.adapter.is_validating
+    if gang.size == 1 or not (is_training or (mean.requires_grad and gang.adapter.tracker.began_in >= 8)):
+        return mean
+    if not (own := checked(weight) if rows != 0 else 0):
+        _keep_zeros(mean)
+    if is_training:
+        factor = _factor(gang, rows or 0, own)
+        scaled = mean * factor if own else mean.nan_to_num() * 0
+    else:
+        scaled = mean.clone()
+        counted = _counted_outside_a_batch(gang)
+        scaled.register_hook(lambda gradient: gradient * _factor(gang, counted(), own))  # type: ignore[no-untyped-call]
     if scaled.grad_fn:
         cast(Any, scaled.grad_fn).metadata[_STATED] = True
+        if is_training:
+            scaled.grad_fn.register_prehook(lambda _: setattr(_pass, "counts_on_rows", True))
     return scaled
+
+
+def _factor(gang: Gang, counted: int, own: float) -> float:
+    """`counted` is what the averaging will count this rank by."""
+    all_counted, total = gang.all_reduce(np.array([counted, own], np.float64))
+    return float(own * all_counted / (total * counted)) if own else 0
+
+
+def _counted_outside_a_batch(gang: Gang) -> Callable[[], int]:
+    """It is asked in the backward pass."""
+    made_for = gang.batch_rows
+
+    def counted() -> int:
+        refuse_two_batches(gang)
+        weights = gang.adapter.tracker.gradient_weights
+        has_rows = made_for is None and (gang.adapter.has_training_batch or not weights.count_equally())
+        if has_rows or gang.batch_rows != made_for:
+            raise ValueError(
+                "mean_by cannot tell which rows this loss's averaging will count. Call it and `backward` "
+                "while the loss's batch is in hand, or give average_gradients the weight instead"
+            )
+        return 1 if made_for is None else made_for
+
+    return counted
+
+
+def _keep_zeros(mean: torch.Tensor) -> None:
+    """A mean without weight has divided by zero somewhere. No operation may make NaN of its zero gradient."""
+
+    def keep(node_name: str, made: tuple[Any, ...], given: tuple[Any, ...]) -> tuple[Any, ...] | None:
+        dense = [each is not None and each.layout == torch.strided for each in made]
+        if not any(each is not None and each.any() for each in given):
+            return tuple(g.nan_to_num() if is_dense else g for g, is_dense in zip(made, dense, strict=True))
+        if node_name == _COMPILED_NODE and any(g.isnan().any() for g in compress(made, dense)):
+            raise ValueError(
+                "compiled code has divided by a weight of zero. Clamp that divisor, or call it apart"
+            )
+        return None
+
+    nodes, seen = [mean.grad_fn], set()
+    while nodes:
+        if (node := nodes.pop()) and node not in seen and node.next_functions:
+            seen.add(node)
+            node.register_hook(functools.partial(keep, node.name()))
+            nodes += [each for each, _ in node.next_functions]
 
 
 @contextlib.contextmanager
@@ -53,6 +119,7 @@ def refusing_other_means(gang: Gang, is_stated: bool = False) -> Iterator[np.nda
 
     They are a digest of the divisors since the last averaging, so only ranks that differ need to send more.
     """
+    _pass.is_checked = True
     if not _is_checked(gang):
         yield NO_BITS
         return
@@ -72,18 +139,25 @@ def compare(ranks: Sequence[tuple[int, list[Divisor]]]) -> None:
     """Ranks with equal rows have equal divisors in a mean by rows, though one may have further terms."""
     alike: dict[str, list[Counter[Any]]] = defaultdict(list)
     for rows, shown in ranks:
-        if _BY_CLASS in shown:
-            _refuse(_BY_CLASS, "class_weights[target].sum()")
+        refuse_evident(shown)
         alike[f"one rank of {rows} rows"].append(Counter(each for each in shown if type(each) is not str))
         alike["one rank"].append(Counter(each for each in shown if type(each) is str))
     for rank, each in alike.items():
         for some, more in pairwise(sorted(each, key=Counter.total)):
             if not some <= more:
                 one, other = (str(min(only)).removesuffix(".0") for only in (some - more, more - some))
-                _refuse(f"{one} on {rank}, and by {other} on another", "mask.sum()")
+                refuse(f"{one} on {rank}, and by {other} on another", "mask.sum()")
 
 
-def _refuse(divisor: str, example: str) -> None:
+def refuse_evident(shown: Collection[Divisor]) -> None:
+    """Those that need no comparison."""
+    if _BY_CLASS in shown:
+        refuse(_BY_CLASS, "class_weights[target].sum()")
+    if _COMPILED in shown:
+        refuse(_COMPILED, "len(target)")
+
+
+def refuse(divisor: str, example: str) -> None:
     raise ValueError(
         f"each rank counts by its rows, but this loss divides by {divisor}, so the model would depend on "
         f"`workers`. State what each such mean divides by, as in `loss = drumline.torch.mean_by(gang, loss, "
@@ -110,6 +184,10 @@ def _divisors_in(*first: Any) -> Iterator[Divisor]:
         name, inputs = node.name(), [each for each in node.next_functions if each[0] is not None]
         if name == "_DDPSinkBackward":
             edges.append(node.next_functions[output])
+        elif name == _COMPILED_NODE and _shape(*edge) == ():
+            if any(_shape(*each) != () or not each[0].next_functions for each in inputs):
+                yield _COMPILED
+            edges += [each for each in inputs if _shape(*each) == ()]  # It only combines single numbers.
         elif not inputs or isinstance(node, torch.autograd.function.BackwardCFunction):
             continue
         elif hasattr(node, "_saved_reduction"):
@@ -144,8 +222,12 @@ def _saved(node: Any, name: str) -> torch.Tensor | None:
     return torch.as_tensor(value)
 
 
+def _shape(node: Any, output: int) -> tuple[int, ...]:
+    return tuple(node._input_metadata[output].shape)
+
+
 def _size(node: Any, output: int) -> int:
-    return math.prod(node._input_metadata[output].shape)
+    return math.prod(_shape(node, output))
 
 
 def _is_checked(gang: Gang) -> bool:
@@ -153,18 +235,41 @@ def _is_checked(gang: Gang) -> bool:
     return gang.size > 1 and not gang.adapter.is_validating and gang.adapter.tracker.began_in >= 7
 
 
-def _read(gang: Gang, rows: int, tensors: Any) -> None:
+def _read(gang: Gang, rows: int | None, tensors: Any) -> None:
+    """Without `rows`, the loop cuts its own batches, so divisors that are numbers show nothing."""
     weights = gang.adapter.tracker.gradient_weights
     shown = weights.divisors = weights.divisors or {}
-    if weights.has_several and gang.step - 1 not in shown:  # The loss may be a sum over those batches.
+    if (
+        rows and weights.has_several and gang.step - 1 not in shown
+    ):  # The loss may be a sum over those batches.
         rows = weights.pending_rows
     own = Counter(shown.get(gang.step, (rows, []))[1])
     for loss in tensors if isinstance(tensors, Sequence) else [tensors]:
         if isinstance(loss, torch.Tensor) and loss.numel() == 1:
             own |= divisors_of(loss)
-    shown[gang.step] = rows, [*own.elements()]
+    found = [each for each in own.elements() if rows or type(each) is str]
+    is_old = gang.adapter.tracker.began_in < 8
+    shown[gang.step] = rows or 0, [each for each in found if not (is_old and each == _COMPILED)]
     if len(shown) > MOST_BATCHES:
         del shown[next(iter(shown))]
+
+
+def note_sum() -> None:
+    """Call where `DistributedDataParallel` may be adding up gradients."""
+    _pass.has_summed = True
+
+
+def _check_plain_averaging(gang: Gang) -> None:
+    """After a backward pass in which DDP has counted the ranks equally. A collective call."""
+    weights = gang.adapter.tracker.gradient_weights
+    if _pass.counts_on_rows and not weights.is_loss_weighted:
+        raise ValueError(
+            "mean_by needs each rank to count by its rows, and DDP counts them equally. Call "
+            "model.register_comm_hook(gang, drumline.torch.weigh_by_rows), or multiply by gang.batch_weight"
+        )
+    with refusing_other_means(gang) as bits:
+        gang.all_reduce(bits, out=bits)
+    weights.end_window(gang.adapter.has_training_batch)
 
 
 def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
@@ -173,11 +278,17 @@ def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
     @_disable_dynamo
     @functools.wraps(backward)
     def read_first(tensors: Any, *arguments: Any, **options: Any) -> None:
-        is_nested = torch._C._current_graph_task_id() != -1
-        for gang in filter(_is_checked, () if is_nested else running):
-            if rows := gang.adapter.batch_rows:
+        if torch._C._current_graph_task_id() != -1:
+            return backward(tensors, *arguments, **options)
+        gangs = list(filter(_is_checked, running))
+        for gang in gangs:
+            if (rows := gang.adapter.batch_rows) or (rows is None and gang.adapter.tracker.began_in >= 8):
                 _read(gang, rows, tensors)
+        _pass.has_summed = _pass.is_checked = _pass.counts_on_rows = False
         backward(tensors, *arguments, **options)
+        if _pass.has_summed and not _pass.is_checked:
+            for gang in (each for each in gangs if each.adapter.tracker.began_in >= 8):
+                _check_plain_averaging(gang)
 
     return read_first
 

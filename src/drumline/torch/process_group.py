@@ -11,6 +11,7 @@ from torch import Tensor
 
 from drumline.errors import ResumeError
 from drumline.runtime.libraries.on_import import on_import
+from drumline.torch.losses import note_sum
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.reducers import known_broadcasts, watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending
@@ -99,6 +100,7 @@ class GangProcessGroup(dist.ProcessGroup):
 
     def allreduce(self, tensors: list[Tensor], opts: Any = None) -> _Work:
         [tensor], work = tensors, _Work(tensors)
+        note_sum()
         kind, values = opts.reduceOp.op if opts else _Kind.SUM, tensor.detach()
         if tensor.is_sparse and kind == _Kind.SUM and tensor.is_floating_point():
             [total] = weighted_means(self._gang, [Term(values, values, is_table=True)], None)

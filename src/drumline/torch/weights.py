@@ -19,6 +19,8 @@ def weight_of(gang: Gang, module: torch.nn.Module | None, part: object, stated: 
     """Note an averaging of `part`, which is `module` or a bucket of it."""
     steps, weights = gang.adapter, gang.adapter.tracker.gradient_weights
     if steps.is_validating:
+        if stated is None:
+            refuse_two_batches(gang)
         return (gang.batch_rows or 0) if stated is None else stated
     rows = weights.take(id(part), steps.has_training_batch)
     missed = 0 if module is None else weights.windows - _mark(module, weights.windows)
@@ -32,6 +34,16 @@ def weight_of(gang: Gang, module: torch.nn.Module | None, part: object, stated: 
                 f"the loop has read gang.batch_weight, so the ranks' rows would count twice. {ADVICE}"
             )
     return 1 if rows is None else rows
+
+
+def refuse_two_batches(gang: Gang) -> None:
+    steps = gang.adapter
+    if steps.has_two_batches and gang.size > 1 and steps.tracker.began_in >= 8:
+        raise ValueError(
+            "a training batch and a validation batch are both in hand, so it is not clear whose rows these "
+            "gradients come from. Take the validation batch after the averaging or, without mean_by, give "
+            "average_gradients the rank's weight"
+        )
 
 
 def checked(given: SupportsFloat) -> float:

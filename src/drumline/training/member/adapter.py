@@ -43,6 +43,11 @@ class Adapter:
         return bool(self._state.validating)
 
     @property
+    def has_two_batches(self) -> bool:
+        """One of validation, in the middle of a training step."""
+        return self.is_validating and self._state.training_rows is not None
+
+    @property
     def has_tables(self) -> bool:
         return bool(self._parts.tables.all)
 
