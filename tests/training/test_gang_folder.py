@@ -51,7 +51,7 @@ def test_a_restart_gives_the_clean_result(tmp_path, saved_at):
 def test_rank_0s_files_come_back_and_a_finished_run_goes_on_with_them():
     first = train("folder", epochs=1, crashes=False)
     files = dl.load_checkpoint("folder").folder
-    assert sorted(files) == ["kept/06.npy", "kept/07.npy", "log", "steps.db"]
+    assert sorted(files) == ["kept/06.npy", "kept/07.npy", "latest", "log", "steps.db"]
     assert files["log"].decode() == first.values[0][1]
     assert train("folder", crashes=False, resume=True).values == train(None, crashes=False).values
 

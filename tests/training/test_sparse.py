@@ -112,7 +112,7 @@ def test_only_touched_rows_are_sent_until_the_whole_table_is_cheaper(connected, 
     dense = (ROWS + 50) * WIDTH * 4
     assert [len(sizes) for sizes in by_step[2:]] == [2, 3, 3, 2, 2, 1, 1, 3, 2, 2]
     assert sum(by_step[2]) < dense / 100 and sum(by_step[5]) < dense / 4
-    digest = 0 if way == "DDP" else 32 * 4  # Of the losses' divisors.
+    digest = 32 * 4  # Of the losses' divisors.
     assert dense < sum(by_step[7]) - digest < dense + 100
 
 

@@ -118,7 +118,7 @@ def test_compiled_code_averages_gradients(way):
             model = torch.compile(model, backend="aot_eager")
 
         def step(x):
-            (model(x) * x).mean().backward()
+            dt.mean_by(gang, (model(x) * x).mean(), len(x)).backward()
             if way == "average":
                 dt.average_gradients(gang, net)
                 gang.report(total=gang.all_reduce(x.sum(0).numpy())[0])

@@ -128,9 +128,9 @@ def test_so_does_a_transaction_without_a_journal_file():
     def fit(gang):
         database = sqlite3.connect(gang.folder / "seen.db")
         database.executescript("pragma journal_mode = memory; create table seen (step)")
-        for step in steps(gang, "transaction", saved=8):
+        for step in steps(gang, "transaction", saved=10):
             database.execute("insert into seen values (?)", [step])
-            if step == 7:
+            if step == 9:
                 database.commit()
         return database.execute("select count(*) from seen").fetchone()[0]
 

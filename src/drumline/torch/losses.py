@@ -259,16 +259,20 @@ def note_sum() -> None:
     _pass.has_summed = True
 
 
-def _check_plain_averaging(gang: Gang) -> None:
-    """After a backward pass in which DDP has counted the ranks equally. A collective call."""
-    weights = gang.adapter.tracker.gradient_weights
+@contextlib.contextmanager
+def counting_equally(gang: Gang) -> Iterator[np.ndarray]:
+    """As `refusing_other_means`, for DDP without `weigh_by_rows`. Before format 8 that had no check."""
+    weights, _pass.is_checked = gang.adapter.tracker.gradient_weights, True
+    if gang.adapter.tracker.began_in < 8 or not _is_checked(gang):
+        yield NO_BITS
+        return
     if _pass.counts_on_rows and not weights.is_loss_weighted:
         raise ValueError(
             "mean_by needs each rank to count by its rows, and DDP counts them equally. Call "
             "model.register_comm_hook(gang, drumline.torch.weigh_by_rows), or multiply by gang.batch_weight"
         )
     with refusing_other_means(gang) as bits:
-        gang.all_reduce(bits, out=bits)
+        yield bits
     weights.end_window(gang.adapter.has_training_batch)
 
 
@@ -286,9 +290,10 @@ def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
                 _read(gang, rows, tensors)
         _pass.has_summed = _pass.is_checked = _pass.counts_on_rows = False
         backward(tensors, *arguments, **options)
-        if _pass.has_summed and not _pass.is_checked:
-            for gang in (each for each in gangs if each.adapter.tracker.began_in >= 8):
-                _check_plain_averaging(gang)
+        for gang in gangs if _pass.has_summed and not _pass.is_checked else ():
+            with counting_equally(gang) as bits:
+                if len(bits):
+                    gang.all_reduce(bits, out=bits)
 
     return read_first
 
