@@ -434,3 +434,12 @@ async def test_kept_rows_leave_as_much_room_as_they_take(rig, monkeypatch):
         await store.hold(*artifact_of(LARGE[::-1], owner="kept-j1-0-b"))
     await store.hold(*artifact_of(LARGE[::-1]))
     assert [each.artifact.owner for each in store.copies] == ["kept-j1-0-a", "r1"]
+
+
+@with_rig
+async def test_only_writes_show_that_the_disk_still_answers(rig):
+    node, before = await rig.start(), vault.writing.done
+    await hold(node, b"root", LARGE)
+    assert before < (written := vault.writing.done)
+    await hold(node, b"root", LARGE)  # It only checks its copy.
+    assert vault.writing.done == written

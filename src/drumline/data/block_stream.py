@@ -27,6 +27,7 @@ from drumline.data.scheduler.second_copies import NO_ROOM_RETRY_S, SecondCopies,
 from drumline.data.scheduler.stage import Stage
 from drumline.data.scheduler.stores import GROUP_PREFIX
 from drumline.data.stored_block import Block, Blocks
+from drumline.protocol.store_messages import UnreadableError
 from drumline.runtime.session.session import Session
 
 __all__ = ["Block", "BlockStream", "Encoder", "Plan", "Retyper", "open_block_stream", "version_of"]
@@ -230,8 +231,8 @@ class BlockStream(Query):
         """Calls back with the partitions that were made, moved or lost, until the stream is closed."""
         self.watchers.append(lambda stage, made: callback(made) if stage is self._stage else None)
 
-    def unreadable(self, source: str) -> None:
-        self.engine.session.spawn(self.engine.stores.unreadable(source))
+    def unreadable(self, error: UnreadableError) -> None:
+        self.engine.session.spawn(self.engine.stores.read_failed(error))
 
     def release(self, partitions: Sequence[int]) -> None:
         """Deletes their objects and takes them out of the demand. A later demand makes them again."""

@@ -83,4 +83,4 @@ class Results:
             try:
                 return await asyncio.to_thread(read, engine.stores.address(self._stage.holders[task] or ""))
             except UnreadableError as error:
-                await engine.stores.unreadable(error.source)
+                await engine.stores.read_failed(error)

@@ -22,7 +22,7 @@ from pathlib import Path
 import xxhash
 
 from drumline.errors import DataLostError, Error, OutOfSpaceError
-from drumline.node.disk import CountedWork
+from drumline.node.disk import CountedWork, off_loop
 from drumline.node.repair import COPY_SILENCE_S, Repair
 from drumline.protocol.control_messages import HeldCopy
 from drumline.protocol.health_messages import DiskError
@@ -55,7 +55,7 @@ READER_SILENCE_S, KEPT_FOR_READERS = 3.0, 2
 SMALL_PARTS_AT_ONCE = 16
 SPARED_SHARE, MOST_SPARED_BYTES = 0.05, 8 * 2**30  # Of the disk, which even a few kept rows leave free.
 
-off_loop = CountedWork()
+writing = CountedWork()
 
 # Yields a part's bytes, unchecked. Each chunk lasts until the next is asked for.
 Source = Callable[[], AsyncIterator[bytes | memoryview]]
@@ -89,6 +89,7 @@ class CheckpointStore:
         # The leader asks for all at once. Checkpoints must not wait for kept rows, which may take hours.
         self._first_checks = {False: asyncio.Lock(), True: asyncio.Lock()}
         self._arriving_bytes = 0  # Of kept rows.
+        self.on_checkpoint: Callable[[int, bool], None] = lambda size, is_refused: None
         self._has_doubts = asyncio.Event()
         self._users: Counter[Path] = Counter()  # Of each file: held or doubted artifacts, and new ones.
         self._naming = asyncio.Lock()  # Orders renames and deletions, which run on several threads.
@@ -102,8 +103,8 @@ class CheckpointStore:
         return {artifact.owner: repair.copied_bytes for artifact, (repair, _) in self._repairs.items()}
 
     def work_done(self) -> int:
-        """It rises while the disk answers."""
-        return off_loop.done
+        """It rises while the disk takes writes. A hung one may still answer reads, from the page cache."""
+        return writing.done
 
     @property
     def copies(self) -> list[HeldCopy]:
@@ -188,7 +189,7 @@ class CheckpointStore:
                 raise DiskError(f"its copy of {artifact.owner} could not be checked")
             if (noted := held.revision) is None or noted < revision:
                 with self._disk_errors():
-                    await off_loop(files.note_commit, held.layout, revision)
+                    await writing(files.note_commit, held.layout, revision)
                 held.revision = revision
                 if noted is not None:
                     await off_loop(files.remove, [held.layout.commit_note(noted)])
@@ -342,10 +343,10 @@ class CheckpointStore:
             with self._disk_errors():
                 async with self._room_for(layout):
                     await self._write_drafts(layout, sources, drafts)
-                    await off_loop(files.sync_all, drafts.values())
+                    await writing(files.sync_all, drafts.values())
                 async with self._naming:
                     if layout.artifact not in self._held:  # A repeat of the request may have overtaken this.
-                        await off_loop(files.publish, layout, drafts)
+                        await writing(files.publish, layout, drafts)
                         revision = self._unknown.pop(layout.path, None)
                         self._identified.pop(layout.artifact, None)
                         if replaced := self._doubted.pop(layout.artifact, None):
@@ -362,6 +363,7 @@ class CheckpointStore:
         """Kept rows leave as much of the disk free as they take, for checkpoints and for jobs that spill."""
         size = layout.size if is_kept(layout.artifact) else 0
         self._arriving_bytes += size
+        is_refused = False
         try:
             if size:
                 disk = await off_loop(shutil.disk_usage, self._folder)
@@ -373,8 +375,13 @@ class CheckpointStore:
                         "checkpoints and running jobs. `drumline kept delete` makes room"
                     )
             yield
+        except OSError as error:
+            is_refused = error.errno == errno.ENOSPC
+            raise
         finally:
             self._arriving_bytes -= size
+            if not is_kept(layout.artifact):
+                self.on_checkpoint(layout.size, is_refused)
 
     async def _write_drafts(
         self, layout: ArtifactLayout, sources: Mapping[str, Iterable[Source]], drafts: dict[Path, Path]
@@ -385,7 +392,7 @@ class CheckpointStore:
             await _write_checked(extent._replace(path=drafts[extent.path]), digest, candidates)
 
         drafts[layout.path] = self._new_draft()
-        await off_loop(files.write, drafts[layout.path], 0, layout.header)
+        await writing(files.write, drafts[layout.path], 0, layout.header)
         small = [digest for digest, extent in layout.parts.items() if extent.path == layout.path]
         for start in range(0, len(small), SMALL_PARTS_AT_ONCE):
             writes = map(write_part, small[start : start + SMALL_PARTS_AT_ONCE])
@@ -455,7 +462,7 @@ async def _write_checked(target: PartExtent, digest: str, sources: Iterable[Sour
                 start, data = written - len(rest), memoryview(rest + chunk if rest else chunk)
                 written += len(chunk)
                 whole = len(data) - (written % encryption.CHUNK_BYTES if written < target.size else 0)
-                await off_loop(_hash_and_write, hasher, target, start, data[:whole])
+                await writing(_hash_and_write, hasher, target, start, data[:whole])
                 rest = bytes(data[whole:])
         except Error as error:
             problem = str(error)

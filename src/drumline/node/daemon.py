@@ -129,6 +129,7 @@ class NodeDaemon:
             lambda artifact: membership.notify(CopyLost(artifact)),
             lambda artifact: membership.notify(UnnotedCopies([artifact])),
         )
+        self._checkpoints.on_checkpoint = self._store.note_checkpoint
         self._drivers = Drivers(
             self._tasks,
             config,

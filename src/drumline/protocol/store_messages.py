@@ -192,7 +192,7 @@ class Reserve(Request[Place | None], id=606):
 class TakeRoom(Request[int], id=637):
     """Returns the bytes taken, which the handle holds. Raises `OutOfSpaceError` if `least` cannot be had.
 
-    It waits for `wanted` while others hold room that they will give back, unless it `is_lasting`.
+    It waits for `wanted` while others hold room that they will give back, if it `may_wait`.
     """
 
     client: int
@@ -200,6 +200,7 @@ class TakeRoom(Request[int], id=637):
     least: int
     wanted: int
     is_lasting: bool
+    may_wait: bool
 
 
 class Seal(Request[ObjectInfo], id=607):

@@ -182,9 +182,12 @@ class Store(ObjectReader):
         taken_bytes = status.st_size - capacity
         return capacity - taken_bytes - status.st_blocks * 512
 
-    def take_room(self, least: int, wanted: int, is_lasting: bool = False) -> tuple[int, Callable[[], None]]:
+    def take_room(
+        self, least: int, wanted: int, is_lasting: bool = False, may_wait: bool = True
+    ) -> tuple[int, Callable[[], None]]:
         """For this process's own memory. Returns the bytes, and what gives them back. See `TakeRoom`."""
-        handle, size = self._pin(partial(m.TakeRoom, least=least, wanted=wanted, is_lasting=is_lasting))
+        terms = least, wanted, is_lasting, may_wait and not is_lasting
+        handle, size = self._pin(lambda client, handle: m.TakeRoom(client, handle, *terms))
         return size, partial(self._pins.release, handle)
 
     def holds(self, name: str) -> bool:

@@ -13,6 +13,8 @@ from itertools import islice
 from drumline.rpc.sockets import MAX_WRITE_BUFFERS, drop_written
 from drumline.system.encryption import Chunks
 
+# Spills leave this much of a disk, for a controller's records, logs and workers' own files.
+LEFT_SHARE, MOST_LEFT_BYTES = 1 / 32, 256 * 2**20
 # Each is told the folder before a write, for a process whose own files are guarded.
 before_writing: list[Callable[[str], None]] = []
 
@@ -20,6 +22,18 @@ before_writing: list[Callable[[str], None]] = []
 def is_damage(error: OSError) -> bool:
     """A shortage of descriptors or memory says nothing about the file."""
     return error.errno not in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+def disk_room(place: int | os.PathLike[str]) -> tuple[int, int]:
+    """The bytes that spills may still take, and the disk's size."""
+    disk = os.statvfs(place)
+    total = disk.f_blocks * disk.f_frsize
+    return disk.f_bavail * disk.f_frsize - min(int(total * LEFT_SHARE), MOST_LEFT_BYTES), total
+
+
+def _check_room(fd: int, size: int) -> None:
+    if (room := disk_room(fd))[1] and room[0] < size:  # Some file systems give no size.
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
 
 def write(path: str, key: bytes, offset: int, views: Sequence[memoryview]) -> None:
@@ -30,7 +44,9 @@ def write(path: str, key: bytes, offset: int, views: Sequence[memoryview]) -> No
         os.makedirs(os.path.dirname(path), 0o700, exist_ok=True)
     fd = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
     try:
+        _check_room(fd, sum(map(len, views)))
         Chunks(fd, key, os.path.basename(path)).write(offset, views)
+        _check_room(fd, 0)  # Others may have written meanwhile.
     finally:
         os.close(fd)
 

@@ -1,7 +1,5 @@
 """While machines keep being lost, a shuffle's maps get second copies."""
 
-import pytest
-
 from drumline.data.scheduler.churn_copies import covered
 from drumline.runtime.nodes.health import ABSENCE_MEMORY_S, NodeHealth
 from tests.data.engine.test_recovery import TRAINED, go, scans, start, submit_as_steps
@@ -108,7 +106,6 @@ rows = rows.map_batches(held, schema=schema)
     assert scans(cluster) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no task goes on from where it was lost")
 def test_a_query_ends_or_fails_though_no_machine_outlasts_one_of_its_tasks(make_cluster):
     source = """
         import time, polars as pl, drumline as dl
@@ -124,6 +121,7 @@ def test_a_query_ends_or_fails_though_no_machine_outlasts_one_of_its_tasks(make_
     for loss in range(20):
         wait_for(lambda at=loss: program.output.count("works on") > at or program.returncode is not None)
         if program.returncode is not None:
+            assert "machines are lost faster than the stage" in program.stderr
             return
         cluster.kill(program.output.rpartition("works on")[2].split()[0])
         cluster.up()

@@ -174,3 +174,11 @@ def test_ranks_that_fill_every_node_keep_to_the_bound_while_their_rows_are_made(
         rows = dl.range(20_000_000, blocks=40).map_batches(lambda frame: frame.with_columns(mb=whole_mb()))
         trained = dl.train(fit, rows, workers=2, min_workers=1, shuffle="blocks")
     assert max(trained.values) <= 16 + BOUND_MB
+
+
+@pytest.mark.parametrize("slots", [1, 2])
+def test_a_function_that_adds_a_column_gets_every_block_within_the_limit(make_cluster, monkeypatch, slots):
+    monkeypatch.setenv("DRUMLINE_DIR", str(make_cluster(nodes=1, slots=slots, memory="256MB").dir))
+    with dl.connect():
+        rows = dl.range(count := 3 * 100 * 2**17, blocks=3)
+        assert rows.map_batches(lambda frame: frame.with_columns(twice=pl.col("id") * 2)).count() == count

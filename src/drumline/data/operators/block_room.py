@@ -8,9 +8,11 @@ import polars as pl
 from drumline.data.formats.spill_file import SpillFile
 from drumline.data.operators import codec
 from drumline.data.operators.context import Context
+from drumline.data.operators.work import SMALL_STORE
 from drumline.data.planner import sizes
 from drumline.errors import OutOfSpaceError, PlanError
 from drumline.runtime.context import current_worker
+from drumline.runtime.failures import MachineError
 from drumline.storage.object_client import Store
 
 SLOTS_SHARE = 4 * sizes.FRAME_BYTES  # Of its 150 MB, what a block and its copy may have.
@@ -22,13 +24,16 @@ def room_for(block_bytes: int) -> int:
 
 
 class ResultRoom:
-    """For a function that makes far more than it gets. Its stage's later tasks take the room beforehand."""
+    """For a function that makes far more than it gets. Its later calls take the room beforehand."""
 
     def __init__(self, context: Context, label: str) -> None:
         self._context, self._key = context, f"growth of {label}"
         self._give_back: list[Callable[[], None]] = []
         self._taken = 0
-        self.note(context.cache.get(self._key, 0))
+
+    def expect(self) -> None:
+        """Call it only once the function's block has its room, which comes first."""
+        self.note(self._context.cache.get(self._key, 0))
 
     def note(self, grown_bytes: int) -> None:
         """That much is in memory already, so this waits for no other task, and takes what there is."""
@@ -37,10 +42,13 @@ class ResultRoom:
             cache[self._key] = max(cache.get(self._key, 0), grown_bytes)
             wanted = min(room_for(grown_bytes), node.store_capacity * 2 // 3 // max(node.slots, 1))
             if wanted > self._taken:
-                self._give_back.append(self._context.store.take_room(0, wanted - self._taken, True)[1])
+                self._give_back.append(
+                    self._context.store.take_room(0, wanted - self._taken, may_wait=False)[1]
+                )
                 self._taken = wanted
 
     def close(self) -> None:
+        self._taken = 0
         while self._give_back:
             self._give_back.pop()()
 
@@ -68,7 +76,8 @@ class BlockRoom:
         try:
             self._taken, self._give_back = self._store.take_room(needed, needed)
         except OutOfSpaceError as error:
-            raise OutOfSpaceError(
+            raise MachineError(
+                f"{SMALL_STORE}\n{OutOfSpaceError.__name__}\n"
                 f"{self._label}: it must get a block whole, one has {block_bytes // sizes.MIB:,} MiB, "
                 f"and {error}. Just before it, put repartition(n) with more blocks, repartition(by=) "
                 "with finer keys, or repartition() if it needs neither. Or give the nodes more --memory."

@@ -118,6 +118,7 @@ class CallFunction:
             if frame.is_empty() and context.position == 0 and self.declared is None:
                 with contextlib.suppress(TaskError):
                     yield from (result.clear() for result in self._call(room, frame))
+            room.expect()
             row_bytes, start = codec.size_of(frame) / max(frame.height, 1), 0
             while start < frame.height:
                 rows = frame.height if self.keep_frames else max(int(allowed_bytes / row_bytes), 1)
@@ -131,6 +132,7 @@ class CallFunction:
                 allowed_bytes = min(int(sizes.FRAME_BYTES / growth), TRIAL_STEP * max(allowed_bytes, 1))
                 del given
             del frame  # Or it would be held while earlier steps make the next.
+            room.close()
 
     @cached_property
     def _callable(self) -> Callable[..., Any]:

@@ -5,6 +5,8 @@ from typing import Any, NamedTuple
 
 from msgspec import Struct
 
+SMALL_STORE = "its store is too small for a block"  # The cause of a `MachineError`.
+
 
 class Chunking(NamedTuple):
     """Each `size` bytes of an object were compressed alone, and padded to `stride`."""

@@ -16,11 +16,15 @@ from drumline.data.scheduler.ready_queue import ReadyQueue
 from drumline.data.scheduler.spares import Spares
 from drumline.data.scheduler.stage import NOWHERE, Stage, TaskId
 from drumline.data.scheduler.stragglers import OVERDUE_FACTOR, Stragglers, patience_s
-from drumline.errors import DataLostError, WorkerCrashedError
-from drumline.runtime.nodes.health import NodeHealth, Setback
+from drumline.errors import ClusterUnavailableError, DataLostError, WorkerCrashedError
+from drumline.runtime.nodes.health import SETBACKS_TO_SHUN, NodeHealth, Setback, Trouble
 
 MAX_CRASHES = 4
 MAX_COPIES = 8
+MOST_SPOILT, SPOILT_S = 16, 60.0  # Times that one output may be, each so soon after the last.
+SPOILS = "its disk keeps losing or damaging what it spills"
+# With no progress, lost machines may undo a stage so many times over, or so many runs of a small one.
+MOST_UNDONE, FEWEST_UNDONE = 8, 16
 
 
 @dataclass(slots=True)
@@ -49,6 +53,7 @@ class Attempts(Spares):
         self._running: Counter[str] = Counter()  # Attempts, by node.
         self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._is_queue_behind = False
+        self._spoilt: dict[str | TaskId, list[float]] = {}  # When each node or output last lost or was lost.
         self._detours: set[TaskId] = set()  # Being made again, away from a slow store that has them.
 
     # What happened to executors.
@@ -115,7 +120,8 @@ class Attempts(Spares):
         for side in stage.needs[task].whole:
             if side.is_broadcast and len(side.copies) < MAX_COPIES and state.node not in side.copies:
                 side.copies.append(state.node)
-        is_first = stage.outputs[task] is None
+        if is_first := stage.outputs[task] is None:
+            self._undone.clear()
         if is_detour and task not in stage.missing and output == stage.outputs[task]:
             self.copied(state.node, stage, task, output)
             self._swap(stage, task)
@@ -206,11 +212,39 @@ class Attempts(Spares):
             stage.lost.add(task)
         for stage in {stage for stage, _ in lost}:
             stage.losses += 1
+        running = [task for state in self._executors.values() if state.node == node for task in state.tasks]
+        self._note_undone([*lost, *(task for task in running if len(self._attempts[task]) == 1)])
         self.drop_stashes(self.stashes.on(node))
         if is_awaited and held:
             self._awaited.setdefault(node, set()).update(held)
         self.stop_executors_on(node)
         self._queue = None
+
+    def _note_undone(self, tasks: list[TaskId]) -> None:
+        self._undone.update(stage for stage, _ in filter(is_missing, tasks))
+        for stage in {stage for stage, _ in tasks}:
+            if (count := self._undone[stage]) >= max(MOST_UNDONE * len(stage.needs), FEWEST_UNDONE):
+                text = (
+                    f"machines are lost faster than the stage {stage.name} is made: they have undone {count} "
+                    f"runs of its {len(stage.needs)} tasks. Use steadier machines, cut the input into more "
+                    "blocks, or give the nodes room for second copies."
+                )
+                self.fail(stage, ClusterUnavailableError(text))
+
+    def outputs_spoilt(self, node: str, outputs: list[TaskId], now: float) -> None:
+        """A live node lacks these. If that goes on it is left, and if no other is left, the stage fails."""
+        if not (lost := [(stage, task) for stage, task in outputs if stage.holders[task] == node]):
+            return
+        self.outputs_lost(node, lost)
+        spoilt = self._spoilt = {each: at for each, at in self._spoilt.items() if now - at[-1] < SPOILT_S}
+        spoilt.setdefault(node, []).append(now)
+        if len(spoilt[node]) >= SETBACKS_TO_SHUN:
+            self._effects.append(Trouble(node, SPOILS, False))
+        for stage, task in lost:
+            spoilt.setdefault((stage, task), []).append(now)
+            if len(spoilt[stage, task]) >= MOST_SPOILT:
+                what = f"the output of task {task} of the stage {stage.name} was lost {MOST_SPOILT} times"
+                self.fail(stage, DataLostError(f"{what}, last on node {node}: {SPOILS}"))
 
     def node_quiet(self, node: str) -> None:
         """It may only be late, so nothing is given up. Second copies stand in, and its tasks get backups."""

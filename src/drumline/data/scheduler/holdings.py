@@ -1,7 +1,7 @@
 """Which outputs are demanded, and which node holds each. No I/O."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence, Set
 
 from drumline.data.operators.work import Output
@@ -31,6 +31,8 @@ class Holdings:
         self._awaited: dict[str, set[TaskId]] = {}  # By lost node: the outputs that it may bring back.
         self._quiet: dict[str, list[TaskId]] = {}  # By node: its outputs whose second copies stand in.
         self._changed: dict[Stage, list[int]] = defaultdict(list)
+        # Runs of its tasks that were lost since a task last ran for the first time, or a demand moved on.
+        self._undone: Counter[Stage] = Counter()
         self._effects: list[Effect] = []
 
     # Stages and demands.
@@ -49,6 +51,7 @@ class Holdings:
         """Keep these outputs stored, making the first ones first, until the owner's next demand."""
         self._demands[owner] = stage, tasks
         self._queue = None
+        self._undone.clear()
 
     def confine(self, stage: Stage, limits: Mapping[str, int], is_awaited: bool) -> None:
         """Let tasks wait for an executor on another node, rather than put more bytes than this on one."""

@@ -5,6 +5,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 
+from drumline.data.operators.work import SMALL_STORE
 from drumline.data.scheduler.attempts import Attempts
 from drumline.data.scheduler.detours import is_held_up, slow_inputs
 from drumline.data.scheduler.effects import Changed, Effect, Failed, FillStash
@@ -14,7 +15,7 @@ from drumline.data.scheduler.ready_queue import ReadyQueue, blockers_of, too_tri
 from drumline.data.scheduler.stage import Stage, TaskId
 from drumline.data.scheduler.stashes import at_risk
 from drumline.data.scheduler.stragglers import is_long, patience_s
-from drumline.runtime.nodes.health import NodeHealth
+from drumline.runtime.nodes.health import NodeHealth, is_patient
 
 IDLE_S = 1.0  # An executor waits this long for the next stage or query.
 # In a large cluster, a stage's last tasks and the next one's planning take longer than that, and a new
@@ -209,6 +210,8 @@ class Scheduler(Attempts):
             alone = [task for state in slow for task in state.tasks if len(self._attempts[task]) == 1]
             self._race(alone, now)
         self._fill_stashes(self._current_queue())
+        if self._undone and self.is_idle:
+            self._undone.clear()
         if self._at_risk and not queue.has_ready:
             self._double(now)
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
@@ -305,14 +308,21 @@ class Scheduler(Attempts):
         return queue
 
     def _current_queue(self) -> ReadyQueue:
+        told: list[BaseException] = []
         while True:
             self._queue = queue = self._queue or self._new_queue()
             queue.fill()
             if not queue.failed:
-                return queue
+                break
             for owner, error in queue.failed.items():
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
+                told.append(error)
+        for stage in [each for each in self._stages if each.failure in told] if told else ():
+            stage.failure, stage.setbacks = None, {}  # Its cause may pass, so a later query tries again.
+            self._undone.pop(stage, None)
+            self._queue = None
+        return queue if self._queue else self._current_queue()
 
     def _feeds_gang(self) -> bool:
         return any(stage.is_urgent for stage, _ in self._demands.values())
@@ -363,13 +373,23 @@ class Scheduler(Attempts):
     def _retry(self, queue: ReadyQueue, now: float) -> None:
         at_work = self._nodes_at_work()
         for task in list(queue.retries):
-            nodes = self._health.next_for(task[0].setbacks.get(task[1], ()), at_work, self.nodes, now)
+            setbacks, fit = task[0].setbacks.get(task[1], ()), set(self.nodes) | at_work
+            if setbacks and setbacks[-1].cause == SMALL_STORE:
+                largest = self._largest_stores()
+                fit = largest if is_patient(setbacks, now) or largest & at_work else fit
+            nodes = self._health.next_for(setbacks, at_work & fit, fit.intersection(self.nodes), now)
             if executor := next((each for each in self._idle if self._executors[each].node in nodes), None):
                 queue.take_retry(task)
                 self._start(executor, task, now)
             self._seeks_other_node |= nodes.isdisjoint(at_work)
             if not self._idle:
                 return
+
+    def _largest_stores(self) -> set[str]:
+        usable = set(self.nodes) - self._health.avoided
+        sizes = {node: self.stashes.capacities.get(node, 0) for node in usable}
+        largest = max(sizes.values(), default=0)
+        return {node for node, size in sizes.items() if size == largest}
 
     def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
         """Give each one more attempt, on another node. Returns those that still wait for one."""

@@ -250,7 +250,7 @@ class Stores:
             for stage, task in expected
             if (output := stage.outputs[task]) and not _is_all_there(stage.group, task, output, names)
         ]
-        self._scheduler.outputs_lost(node.id, lost)
+        self._scheduler.outputs_spoilt(node.id, lost, time.monotonic())
         self._changed()
         return not lost
 
@@ -269,12 +269,13 @@ class Stores:
     async def _adopt_from(self, node: str, prefix: str) -> None:
         with contextlib.suppress(Error):
             listed = await self.unless_quiet(node, self.ask(node, ListObjects(prefix)), is_patient=True)
-            self._offer(node, listed, with_seconds=True)
+            self._offer(node, listed, is_returning=False)
 
     async def _list_objects(self, node: str) -> list[ObjectInfo]:
         return await self.ask(node, ListObjects(self._prefix)) if self._stages else []
 
-    def _offer(self, node: str, listed: list[ObjectInfo], with_seconds: bool = False) -> None:
+    def _offer(self, node: str, listed: list[ObjectInfo], is_returning: bool = True) -> None:
+        """Each output is adopted or noted as a second copy. A returning node's others are deleted."""
         if not self.is_in_use(node):
             return
         names = {info.name for info in listed}
@@ -283,13 +284,9 @@ class Stores:
                 stage.visited.add(node)
                 receipt = msgspec.msgpack.decode(info.note, type=Receipt)
                 if _is_all_there(stage.group, receipt.task, receipt.output, names):
-                    self._scheduler.found(node, stage, receipt.task, receipt.output)
-                    if (
-                        with_seconds
-                        and receipt.task not in stage.seconds
-                        and stage.outputs[receipt.task] == receipt.output
-                    ):
-                        self._scheduler.copied(node, stage, receipt.task, receipt.output)
+                    self._scheduler.found(node, stage, task := receipt.task, receipt.output)
+                    if is_returning or (task not in stage.seconds and stage.outputs[task] == receipt.output):
+                        self._scheduler.copied(node, stage, task, receipt.output)
         self._changed()
 
 

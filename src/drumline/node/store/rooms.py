@@ -17,13 +17,14 @@ class Rooms:
     def __init__(self, space: Space) -> None:
         self._space, self._turn = space, asyncio.Lock()
         self._passing: dict[Extent, int] = {}  # A piece of each room that will be given back, and its client.
+        self._waiting: set[int] = set()
 
     async def take(self, request: TakeRoom, is_given_up: Callable[[], bool]) -> list[Extent]:
-        """Pinned extents without pages. Whoever waits holds none, so no two wait for each other."""
+        """Pinned extents without pages. Nobody waits for a client that is waiting itself."""
         budget, since = self._space.budget, time.monotonic()
         while not is_given_up():
             async with self._turn:
-                has_rivals = not request.is_lasting and self._has_rivals(request.client)
+                has_rivals = request.may_wait and self._has_rivals(request.client)
                 least = request.wanted if has_rivals else request.least
                 extents = await self._reserve(least, request.wanted)
             if extents is not None:
@@ -34,12 +35,14 @@ class Rooms:
                 since = time.monotonic()
             elif least > budget.most_room or time.monotonic() - since > FULL_DISK_TIMEOUT_S:
                 raise OutOfSpaceError(f"the node's store cannot give {least >> 20:,} MiB of room")
+            self._waiting.add(request.client)
             await asyncio.sleep(LOOK_S)
+            self._waiting.discard(request.client)
         return []
 
     def _has_rivals(self, client: int) -> bool:
         self._passing = {extent: owner for extent, owner in self._passing.items() if extent.pins}
-        return any(owner != client for owner in self._passing.values())
+        return not (self._waiting | {client}).issuperset(self._passing.values())
 
     async def _reserve(self, least: int, wanted: int) -> list[Extent] | None:
         if least > self._space.budget.most_room:

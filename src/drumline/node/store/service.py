@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from drumline.errors import Error, OutOfSpaceError
-from drumline.node.disk import off_loop
+from drumline.node.disk import look_apart, off_loop
 from drumline.node.store.budget import Extent
 from drumline.node.store.catalog import Catalog
 from drumline.node.store.clients import Client, Clients
@@ -24,6 +24,8 @@ from drumline.protocol.health_messages import HasRoom, TimeLink
 from drumline.protocol.types import Caller
 from drumline.rpc.auth import Gate
 from drumline.rpc.connection import Connection, Routes, Server
+from drumline.rpc.retry import attempts_async
+from drumline.storage import spill_files
 from drumline.storage.answers import Answer
 
 # Well below a reader's timeout, so that it gets a refusal and does not blame this store.
@@ -66,6 +68,7 @@ class StoreService:
         self._clients = Clients(self._catalog, check_caller)
         self._arriving: dict[str, asyncio.Event] = {}
         self._fetch_began = asyncio.Event()
+        self._checkpoint_bytes = 0  # The largest since the node was last without jobs.
 
     @property
     def stored_bytes(self) -> int:
@@ -107,6 +110,21 @@ class StoreService:
     def keep_only_jobs(self, jobs: Collection[str]) -> None:
         self._catalog.keep_only_jobs(jobs)
         self._clients.note_jobs(jobs)
+        self._checkpoint_bytes *= bool(jobs)
+
+    def note_checkpoint(self, size: int, is_refused: bool) -> None:
+        """Rows that a job can do without leave room for the next, and make room if the disk has none."""
+        self._checkpoint_bytes = max(self._checkpoint_bytes, size)
+        if is_refused:
+            self._space.tasks.spawn(self._ask_for_disk(size))
+
+    async def _ask_for_disk(self, size: int) -> None:
+        with contextlib.suppress(OSError):
+            async for _ in attempts_async(m.FULL_DISK_TIMEOUT_S, m.FULL_DISK_RETRY_S):
+                free = (await off_loop(shutil.disk_usage, self._space.folder)).free
+                if not free < size <= free + self.spilled_bytes:
+                    return
+                self.shortages.on_refusal(None, size)
 
     async def read_into(self, wanted: m.Range, target: memoryview) -> None:
         await self._fetcher.gather([wanted], target)
@@ -209,10 +227,10 @@ class StoreService:
     async def _measure_room(self) -> m.NodeRoom:
         free = reserve = 0
         with contextlib.suppress(OSError):
-            disk = await off_loop(shutil.disk_usage, self._space.folder)
-            free, reserve = disk.free, min(int(disk.total * DISK_RESERVE), self._capacity)
+            free, total = await look_apart(spill_files.disk_room, self._space.folder)
+            reserve = min(int(total * DISK_RESERVE), self._capacity) + self._checkpoint_bytes
         arena, kept = self._space.budget.room_for_objects, self._space.budget.reread_bytes
-        return m.NodeRoom(arena + kept + free, arena, max(free - reserve, 0))
+        return m.NodeRoom(arena + kept + max(free, 0), arena, max(free - reserve, 0))
 
     async def _copy_objects(self, _: Connection, request: m.CopyObjects) -> int:
         self._check_caller(request.caller)

@@ -14,7 +14,7 @@ class Shortages:
     def __init__(self) -> None:
         self._waits: dict[object, tuple[str, float]] = {}
         self._refused_at: dict[str, float] = {}
-        self.on_refusal: Callable[[str, int], None] = lambda job, size: None
+        self.on_refusal: Callable[[str | None, int], None] = lambda job, size: None  # None for all jobs.
 
     @contextlib.contextmanager
     def waiting(self, job: str) -> Iterator[None]:

@@ -228,7 +228,7 @@ class Space:
         probe = Extent(next(self._ids), 1, None)
         try:
             spill_files.write(self.file_of(probe), self.spill_key, 0, [memoryview(b"0")])
-            return shutil.disk_usage(self.folder).free >= size
+            return spill_files.disk_room(self.folder)[0] >= size
         except OSError:
             return False
         finally:

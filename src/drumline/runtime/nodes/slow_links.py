@@ -18,6 +18,7 @@ TIMES_SLOWER = 8
 # In a shuffle every link is busy. Once one has passed, those that carry at least half as much are not timed.
 PASSED_FOR_S = 60.0
 TEST_TIMEOUT_S = 30.0
+LASTING_S = 10.0  # Shunning loses its outputs, so a slow link is timed again after so long.
 
 
 class SlowLinks:
@@ -28,8 +29,13 @@ class SlowLinks:
         self.on_slow: Callable[[Trouble], None] | None = None  # Set by whoever can make its outputs again.
         self._busy: dict[str, float] = {}  # Bytes a second, by each node that has yet to be timed.
         self._passed_bytes_per_s, self._passed_at = 0.0, -math.inf
-        self.is_timing = False
+        self._doubted: set[str] = set()  # Found slow once.
+        self._is_timing = False
         cluster.routes.add(LinkIsBusy, lambda _, notice: self._on_busy(notice))
+
+    @property
+    def is_timing(self) -> bool:
+        return self._is_timing or bool(self._doubted)
 
     async def fault_of(self, node: NodeInfo) -> str | None:
         """None unless the node is slow towards two others, which are quick between themselves."""
@@ -52,8 +58,8 @@ class SlowLinks:
     def _on_busy(self, notice: LinkIsBusy) -> None:
         if self.on_slow:
             self._busy[notice.node] = notice.bytes_per_s
-            if not self.is_timing:
-                self.is_timing = True
+            if not self._is_timing:
+                self._is_timing = True
                 self._cluster.spawn(self._time_all(self.on_slow))
 
     async def _time_all(self, on_slow: Callable[[Trouble], None]) -> None:
@@ -62,14 +68,24 @@ class SlowLinks:
             is_usual = (
                 time.monotonic() - self._passed_at < PASSED_FOR_S and 2 * sends >= self._passed_bytes_per_s
             )
-            if is_usual or self._health.is_unreadable(id) or not (node := self._cluster.nodes.get(id)):
+            if is_usual or id in self._doubted:
+                continue
+            if self._health.is_unreadable(id) or not (node := self._cluster.nodes.get(id)):
                 continue
             with contextlib.suppress(Error, TimeoutError):  # A node that is out of reach is another matter.
-                if cause := await self.fault_of(node):
-                    on_slow(Trouble(id, cause, True, has_slow_link=True))
+                if await self.fault_of(node):
+                    self._doubted.add(id)
+                    self._cluster.spawn(self._time_again(node, on_slow))
                 else:
                     self._passed_bytes_per_s, self._passed_at = sends, time.monotonic()
-        self.is_timing = False
+        self._is_timing = False
+
+    async def _time_again(self, node: NodeInfo, on_slow: Callable[[Trouble], None]) -> None:
+        await asyncio.sleep(LASTING_S)
+        with contextlib.suppress(Error, TimeoutError):
+            if self._cluster.nodes.get(node.id) == node and (cause := await self.fault_of(node)):
+                on_slow(Trouble(node.id, cause, True, has_slow_link=True))
+        self._doubted.discard(node.id)
 
     async def _time(self, node: NodeInfo, to: NodeInfo) -> LinkTime:
         async with asyncio.timeout(TEST_TIMEOUT_S):

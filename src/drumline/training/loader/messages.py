@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from drumline.protocol.store_messages import Range
+from drumline.rpc.failure import Failure
 from drumline.rpc.frames import Request
 from drumline.training.loader.blocks import Columns
 from drumline.training.loader.chunks import Cut
@@ -87,4 +88,4 @@ class RowsAwaited(Request[None], id=1204):
 
 class RowsUnreadable(Request[None], id=1205):
     topic: str
-    source: str
+    failure: Failure  # Of an `UnreadableError`, whose class says if the store is to blame.

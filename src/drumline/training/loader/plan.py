@@ -65,6 +65,7 @@ class Rules(Struct, frozen=True):
     fewest_chunks: int = 16  # For each rank, in such a window.
     large_gang: int = 32
     traded_one_in: int = 16  # In each epoch, one in so many chunks goes to a random rank.
+    mixed_already: int = 0  # 1 for scattered rows, whose later epochs have the first one's windows.
 
     @property
     def chunk_limit(self) -> int:
@@ -80,7 +81,7 @@ class Rules(Struct, frozen=True):
         """The fewest partitions in a window."""
         if not self.shuffle:
             return 1
-        if epoch:  # All rows are in the stores by now, so a wide window costs no more memory.
+        if epoch and not self.mixed_already:  # All rows are stored by now, so a wide window costs no more.
             return self.wide
         # Narrow enough to stream ten times what the stores hold, but a large gang needs many sources.
         return max(self.narrowest, min(partitions // self.first_epoch_windows, self.wide), self.workers // 2)

@@ -56,6 +56,7 @@ class PrefetchPolicy:
         self.may_keep_all = True  # If not, every epoch is treated like a last one.
         self._released: tuple[Sequence[int], int] = (), 0  # An epoch's order, and how much of it.
         self._wanted: list[int] = []
+        self._told = EpochRow(0, 0)  # The furthest position whose window a reader may be reading ahead.
         self.window_length = 0  # Of the slowest reader's, in partitions. The demand begins with it.
         # A reader reports a window's end as it begins the last buffer, so the gang may still be in this one.
         self.window_behind: Sequence[int] = ()
@@ -90,6 +91,7 @@ class PrefetchPolicy:
     def restart(self, position: EpochRow) -> None:
         self._positions = dict.fromkeys(range(self._rules.workers), position)
         self._awaited.clear()
+        self._told = position
         self._urgent = None
 
     def add_reader(self, reader: int) -> None:
@@ -107,6 +109,9 @@ class PrefetchPolicy:
         self._positions[reader] = position
         self._urgent = None
         self._told_epochs, self._epochs = True, epochs
+
+    def told(self, position: EpochRow) -> None:
+        self._told = max(self._told, position)
 
     def awaits(self, rank: int, position: EpochRow | None) -> None:
         """A rank cannot go on without the rows at this position, or with None, it can again."""
@@ -219,6 +224,9 @@ class PrefetchPolicy:
         (order, released), self._released = self._released, (plan.order, start)
         behind = order[released:start] if order is plan.order else [*order[released:], *plan.order[:start]]
         wanted = set(self._wanted if behind else ())  # The next epoch may begin with them.
+        if behind and self._told.epoch > plan.epoch:
+            told = self._needed(self._told, plan.epoch) - len(plan.order)
+            wanted.update(self.plan(self._told.epoch).order[:told])
         return [partition for partition in behind if partition not in wanted]
 
 

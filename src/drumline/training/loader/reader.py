@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from drumline.errors import OutOfSpaceError
 from drumline.protocol.store_messages import OwnNodeError, UnreadableError
 from drumline.rpc.channel import Channel
+from drumline.rpc.failure import Failure
 from drumline.rpc.frames import ConnectionLostError
 from drumline.rpc.idle import is_readable
 from drumline.storage.object_client import Gathering, Store
@@ -73,7 +74,7 @@ class RowReader:
         self._recipient = recipient
         self._resizes = {epoch: resizes}
         self._channel: Channel | None = None
-        self._unreadable: str | None = None
+        self._unreadable: Failure | None = None
         self._coming: deque[BufferRead | EpochEnd] = deque()
         self._to_ask: tuple[int, int] | None = epoch, row  # None after the last epoch.
         self._asked: int | None = None  # The id of the call for `_to_ask`.
@@ -119,7 +120,7 @@ class RowReader:
     def _recover(self, error: Exception) -> None:
         """The rows that are here stay, so the gang trains on while lost ones are made again."""
         if isinstance(error, UnreadableError):
-            self._unreadable = error.source
+            self._unreadable = Failure(type(error).__name__, str(error))
         reads = ((at, read) for at, read in enumerate(self._coming) if isinstance(read, BufferRead))
         self._hang_up(next((at for at, read in reads if not read.has_arrived()), len(self._coming)))
 

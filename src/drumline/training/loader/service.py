@@ -5,13 +5,14 @@ import secrets
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from msgspec.structs import replace
 
 from drumline.data.block_stream import BlockStream, Plan, open_block_stream, version_of
 from drumline.data.codes import Uses
 from drumline.errors import Error
+from drumline.protocol.store_messages import UnreadableError
 from drumline.protocol.types import NodeInfo
 from drumline.rpc.connection import Connection
 from drumline.rpc.retry import every
@@ -71,7 +72,7 @@ async def open_rows(
     files: str = "",
 ) -> "RowService":
     """Pin the input files, or with `saved` take up a predecessor's record. No rows are made yet."""
-    rules = Rules(workers, seed, bool(shuffle))
+    rules = Rules(workers, seed, bool(shuffle), mixed_already=int(shuffle is True))
     return RowService(session, *await open_blocks(session, plan, name, rules, saved, shuffle is True, files))
 
 
@@ -257,7 +258,7 @@ class RowService:
             case RowsAwaited() if reader in self._asked:
                 self._prefetch.awaits(reader, self._asked[reader][0])
             case RowsUnreadable():
-                self._stream.unreadable(request.source)
+                self._stream.unreadable(cast(UnreadableError, request.failure.error()))
         return None
 
     def _position(self, epoch: int, rank: int, row: int, resizes: Resizes) -> EpochRow:
@@ -374,7 +375,7 @@ class RowService:
             self._loop.run_in_executor(self._locating, locate).add_done_callback(
                 partial(self._on_located, answer, reader, epoch)
             )
-            del self._asked[reader]
+            self._prefetch.told(self._asked.pop(reader)[0])
             self._prefetch.awaits(reader, None)
 
     def _on_located(

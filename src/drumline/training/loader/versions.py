@@ -21,4 +21,5 @@ def read_header(record: bytes, rules: Rules) -> tuple[Rules, bytes]:
     if line != _FIRST_LINE:
         raise ResumeError(f"the checkpoint has {line.decode()}, and this Drumline reads version {VERSION}")
     line, _, rest = rest.partition(b"\n")
-    return msgspec.structs.replace(rules, **msgspec.json.decode(line, type=dict[str, int])), rest
+    sizes = {"mixed_already": 0} | msgspec.json.decode(line, type=dict[str, int])  # 0.8.0 lacks that one.
+    return msgspec.structs.replace(rules, **sizes), rest
