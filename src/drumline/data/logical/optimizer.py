@@ -270,9 +270,24 @@ def _prune(plan: Plan, wanted: Wanted) -> Plan:
             else rebuilt[child]
             for child, need in zip(node.inputs, needs, strict=True)
         )
+        inputs = tuple(map(_bare_concat, inputs)) if isinstance(node, nodes.Concat) else inputs
         same = not changes and inputs == node.inputs
         rebuilt[node] = _project(node if same else replace(node, inputs=inputs, **changes), wants[node])
     return rebuilt[plan]
+
+
+def _bare_concat(top: Plan) -> Plan:
+    """The concat beneath steps that change nothing, which a loop of concats would repeat at each level."""
+    node, schema = top, top.schema
+    while schema and dict(node.schema or {}) == dict(schema) and isinstance(node, Project | nodes.Select):
+        if isinstance(node, nodes.Select):
+            own = {each.meta.serialize() for each in node.expressions}
+            if own != {
+                pl.col(name).cast(dtype).alias(name).meta.serialize() for name, dtype in schema.items()
+            }:
+                break
+        [node] = node.inputs
+    return node if isinstance(node, nodes.Concat) and node.schema == schema else top
 
 
 def _never_empty(node: Plan, wanted: Wanted) -> Wanted:

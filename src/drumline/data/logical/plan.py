@@ -10,7 +10,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from operator import is_not
-from typing import Any, Literal, Self, dataclass_transform
+from typing import Any, Literal, Self, SupportsIndex, dataclass_transform
+from weakref import WeakKeyDictionary
 
 import polars as pl
 
@@ -28,6 +29,8 @@ from drumline.errors import PlanError
 
 JoinKind = Literal["inner", "left", "right", "full", "semi", "anti"]
 Keep = Literal["first", "last", "any", "none"]
+_STRETCH = 48
+_depths: "WeakKeyDictionary[Plan, int]" = WeakKeyDictionary()
 
 
 @dataclass_transform(eq_default=False, frozen_default=True, field_specifiers=(field,))
@@ -89,6 +92,28 @@ class Plan(_Node):
             return replace(self, inputs=inputs)
         object.__setattr__(node := copy.copy(self), "inputs", inputs)
         return node
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """Pickle recurses, so a long plan goes in stretches. It then knows each one's inputs already."""
+        if not _begins_stretch(self):
+            return super().__reduce_ex__(protocol)
+        earlier = [node for node in walk(self) if node is not self and _begins_stretch(node)]
+        return _blank, (type(self), earlier), vars(self)
+
+
+def _blank(kind: type[Plan], _: list[Plan]) -> Plan:
+    return object.__new__(kind)
+
+
+def _begins_stretch(plan: Plan) -> bool:
+    pending = [plan]
+    while pending:
+        if unknown := [each for each in pending[-1].inputs if each not in _depths]:
+            pending += unknown
+        else:
+            node = pending.pop()
+            _depths[node] = 1 + max((_depths[each] for each in node.inputs), default=0)
+    return any(_depths[each] // _STRETCH < _depths[plan] // _STRETCH for each in plan.inputs)
 
 
 class Scan(Plan):
