@@ -6,6 +6,6 @@
 
 **Cause.** A node counted as nearly full unless it had room for four uncompressed outputs for each slot. Any number of nodes could be left out, short of all.
 
-**Fix.** [The account of room](../room.md) asks only whether the next output fits, as it will be stored.
+**Fix.** [The account of room](../account-of-room.md) asks only whether the next output fits, as it will be stored.
 
 **Tests.** `tests/simulation/test_tight_disks.py`, and `test_all_nodes_with_room_share_the_recovery_though_one_has_far_more`.

@@ -6,6 +6,6 @@
 
 **Cause.** The nodes had dropped the scan to hold the rows. The repair needed all of it stored at one moment, though it read a twelfth.
 
-**Fix.** Dropped maps are [made again with only the buckets that are read](../room.md#options-for-a-repair-that-does-not-fit).
+**Fix.** Dropped maps are [made again with only the buckets that are read](../account-of-room.md#options-for-a-repair-that-does-not-fit).
 
 **Tests.** `tests/data/engine/test_trimmed_maps.py`, and `tests/simulation/test_tight_disks.py`.

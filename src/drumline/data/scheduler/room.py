@@ -1,4 +1,4 @@
-"""The one account of the bytes that each node can still store. No I/O. See journal/room.md."""
+"""The one account of the bytes that each node can still store. No I/O. See journal/account-of-room.md."""
 
 import math
 import statistics

@@ -1,4 +1,4 @@
-"""Measures the nodes for the account of room, and helps one that refuses a write. See journal/room.md."""
+"""Measures the nodes for the account of room, and helps one that refuses a write."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""What a full node gives up, and how little of it a repair makes again. No I/O. See journal/room.md."""
+"""What a full node gives up, and how little of it a repair makes again. No I/O."""
 
 import math
 from collections.abc import Callable, Collection, Iterator
