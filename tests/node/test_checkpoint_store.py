@@ -438,8 +438,9 @@ async def test_kept_rows_leave_as_much_room_as_they_take(rig, monkeypatch):
 
 @with_rig
 async def test_only_writes_show_that_the_disk_still_answers(rig):
-    node, before = await rig.start(), vault.writing.done
-    await hold(node, b"root", LARGE)
-    assert before < (written := vault.writing.done)
-    await hold(node, b"root", LARGE)  # It only checks its copy.
-    assert vault.writing.done == written
+    held, (artifact, parts) = open_vault(rig, []), artifact_of(b"root", LARGE)
+    before = held.work_done()
+    await held.hold(artifact, parts)
+    assert before < (written := held.work_done())
+    await held.check(artifact)
+    assert held.work_done() == written

@@ -6,6 +6,7 @@ its number, so bytes that are right for another place do not pass either.
 
 import errno
 import os
+import shutil
 from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import islice
@@ -26,9 +27,8 @@ def is_damage(error: OSError) -> bool:
 
 def disk_room(place: int | os.PathLike[str]) -> tuple[int, int]:
     """The bytes that spills may still take, and the disk's size."""
-    disk = os.statvfs(place)
-    total = disk.f_blocks * disk.f_frsize
-    return disk.f_bavail * disk.f_frsize - min(int(total * LEFT_SHARE), MOST_LEFT_BYTES), total
+    disk = shutil.disk_usage(place)
+    return disk.free - min(int(disk.total * LEFT_SHARE), MOST_LEFT_BYTES), disk.total
 
 
 def _check_room(fd: int, size: int) -> None:

@@ -3,12 +3,12 @@
 import contextlib
 import os
 import shlex
-import shutil
 import subprocess
 import time
 
 import pytest
 
+from drumline.storage import spill_files
 from tests.faults.scenarios import moves
 from tests.faults.scenarios.watched_run import NODES, ROW_BYTES, ROWS, SIZE, Run, disk_of
 from tests.faults.scenarios.wide_rows import BATCH_ROWS, BLOCK_ROWS
@@ -37,7 +37,7 @@ def fill(cluster, node, leaving):
 
 
 def is_full(ballast):
-    return shutil.disk_usage(ballast).free < BLOCK_ROWS * ROW_BYTES
+    return spill_files.disk_room(ballast)[0] < BLOCK_ROWS * ROW_BYTES
 
 
 def test_a_full_disk_gives_out_of_space_and_the_cluster_serves_the_next_job(small_disks):

@@ -212,12 +212,12 @@ class Attempts(Spares):
             stage.lost.add(task)
         for stage in {stage for stage, _ in lost}:
             stage.losses += 1
-        running = [task for state in self._executors.values() if state.node == node for task in state.tasks]
-        self._note_undone([*lost, *(task for task in running if len(self._attempts[task]) == 1)])
         self.drop_stashes(self.stashes.on(node))
         if is_awaited and held:
             self._awaited.setdefault(node, set()).update(held)
         self.stop_executors_on(node)
+        stopped = [(stage, at) for stage in self._stages for at, on in stage.abandoned.items() if node in on]
+        self._note_undone([*lost, *stopped])
         self._queue = None
 
     def _note_undone(self, tasks: list[TaskId]) -> None:
