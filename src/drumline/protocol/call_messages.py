@@ -14,8 +14,9 @@ from drumline.rpc.frames import Request
 RUN_ID = re.compile(r"(?P<id>r\d+)(?:@(?P<folder>cluster-\w+))?")
 LISTED_BYTES = 16 << 20
 # After "sequel", an attempt's exit code 0 starts the next one. After "stop", any code finishes the job.
+# After "move", the next one starts on another node, since this one lacks the job's working folder.
 # Once a job has had a sequel, nothing else finishes it.
-ExitMeaning = Literal["sequel", "stop"]
+ExitMeaning = Literal["sequel", "stop", "move"]
 
 
 class KeyFinishedError(Error):

@@ -14,6 +14,7 @@ from drumline.errors import Error
 from drumline.runtime.context import in_worker, is_submitted, program
 from drumline.runtime.failures import outermost_frame
 from drumline.runtime.replay.job_log import job_log
+from drumline.runtime.variables.copied import refuse_changes
 from drumline.steps.progress import PROGRAM
 from drumline.steps.shared_values import values_reached_by
 
@@ -125,6 +126,7 @@ def _await_end_of_program() -> None:
 def declared_steps() -> dict[str, Step]:
     """Once the script has run to its end."""
     _refuse_after_effects()
+    refuse_changes()
     codes = {name: getattr(inspect.unwrap(each.fn), "__code__", None) for name, each in _declared.items()}
     uses = Counter(map(id, codes.values()))
     for name, each in _declared.items():

@@ -1,5 +1,6 @@
 """Makes a submitted job's next move. Each process of the job makes one, and then ends."""
 
+import contextlib
 import hashlib
 import os
 import pickle
@@ -10,9 +11,10 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any, NoReturn
 
-from drumline.errors import ResumeError
+from drumline.errors import Error, ResumeError
 from drumline.protocol.libraries import from_variables
 from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE, RELEASE_VARIABLE
+from drumline.runtime.code.stored import FolderError, modules_from_elsewhere
 from drumline.runtime.context import is_submitted, last_end, program
 from drumline.runtime.replay import facts
 from drumline.runtime.replay.job_log import Entry, job_log
@@ -32,6 +34,7 @@ from drumline.steps.running import (
     store_result,
     store_steps,
 )
+from drumline.system import linux
 
 FIRST_RELEASE_WITH_STEPS = 8
 
@@ -39,13 +42,18 @@ FIRST_RELEASE_WITH_STEPS = 8
 def make_next_move(script: str) -> None:
     main = new_main(script)
     with ending_as_python_does():
-        _Process(main, Path(script)).move()
+        try:
+            _Process(main, Path(script)).move()
+        except FolderError as error:
+            say(str(error))
+            job_log().add("moved", exit_means="move")
 
 
 class _Process:
     def __init__(self, main: ModuleType, script: Path) -> None:
         self._main, self._script = main, script
         self._log = log = job_log()
+        self._first_disk = os.stat(".").st_dev
         self._progress = Progress(log.entries, log.clean_ends)
         redo = frozenset(os.environ.get(REDO_VARIABLE, "").splitlines())
         release = int(os.environ.get(RELEASE_VARIABLE, 0))
@@ -72,7 +80,9 @@ class _Process:
                 self._serve(self._progress.steps[name].begun)
                 offer_definitions(self._stored_steps())
                 with refusing_exit(name):
-                    self._note_result(name, later.make(call))
+                    result = later.make(call)
+                    _note_modules(name)
+                    self._note_result(name, result)
             case moves.CutOff(name, since):
                 self._stop_at(name, since)
             case moves.NeverReturned(name):
@@ -132,12 +142,15 @@ class _Process:
         from drumline.steps.comparing import check_kept, digests_of  # It brings NumPy and Polars.
 
         steps, files = declared_steps(), self._try.files
+        self._keep_files("the program")
         body = store_steps(steps)
         digests = digests_of(steps, {name: files[name] for name in files if name != self._script.name})
         if kept and (old := self._progress.plan):
             occasion = os.environ[NONCE_VARIABLE], old.index, files
             try:
                 before = pickle.loads(self._log.body(old))[1]
+                for name in self._edited_modules(kept):
+                    before[""][f"the module {name}"] = None
                 check_kept(kept, before, digests, os.environ.get(ACCEPT_VARIABLE, ""), occasion)
             except ResumeError as error:
                 _give_up(str(error))
@@ -149,6 +162,20 @@ class _Process:
             "files": files,
         }
         self._log.add("steps", pickle.dumps((body, digests)), exit_means="sequel", **fields)
+
+    def _edited_modules(self, kept: Collection[str]) -> set[str]:
+        """Of those that only the steps have imported."""
+        noted = (
+            e
+            for name in kept
+            for e in self._log.find("modules", self._progress.steps[name].begun.index, step=name)
+        )
+        modules = (module for each in noted for module in each.fields["modules"])
+        return {
+            name
+            for name, path, digest in modules
+            if not os.path.exists(path) or _digest(Path(path).read_bytes()) != digest
+        }
 
     def _stored_steps(self) -> bytes:
         assert self._progress.plan
@@ -168,10 +195,24 @@ class _Process:
         returned = call_step(name, step, results, self._script.parents[1])
         if not is_submitted():  # A fork has returned too.
             return
+        self._keep_files(f"step {name!r}")
+        _note_modules(name)
         if calls := later.returned_calls(returned, name):
             later.store(calls, name)
         else:
             self._note_result(name, returned)
+
+    def _keep_files(self, who: str) -> None:
+        """The node syncs the disk of the folder that this process began in, once it has ended."""
+        now = _digests_of_files(self._script.parent)
+        if saved := [name for name, digest in now.items() if self._try.files.get(name) != digest]:
+            raise Error(
+                f"{who} has saved {', '.join(saved[:5])} in its own copy of the program's folder, where no "
+                "later step would find that. Give a path that all nodes have, or submit from such a folder"
+            )
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            if os.stat(".").st_dev != self._first_disk:
+                linux.sync_disk(".")
 
     def _note_result(self, name: str, result: Any) -> None:
         body = store_result(result, name)
@@ -193,9 +234,19 @@ class _Process:
 
 def _digests_of_files(folder: Path) -> dict[str, str]:
     paths = sorted(path for path in folder.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
-    return {
-        str(path.relative_to(folder)): hashlib.sha256(path.read_bytes()).hexdigest()[:16] for path in paths
-    }
+    return {str(path.relative_to(folder)): _digest(path.read_bytes()) for path in paths}
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()[:16]
+
+
+def _note_modules(step: str) -> None:
+    """Those that it or its workers have imported, and that were neither submitted nor stored."""
+    if modules := [
+        (name, each.path, _digest(each.source)) for name, each in modules_from_elsewhere().items()
+    ]:
+        job_log().add("modules", step=step, modules=modules)
 
 
 def _versions_of_libraries() -> dict[str, str]:

@@ -46,6 +46,15 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
+def sync_disk(folder: str) -> None:
+    """Make durable all that has been written to the file system of this folder."""
+    fd = os.open(folder, os.O_RDONLY)
+    try:
+        _checked(_libc.syncfs(fd))
+    finally:
+        os.close(fd)
+
+
 def lock_byte(fd: int, offset: int) -> None:
     """Until no process has this open file or a mapping of it. The byte may lie past the file's end."""
     fcntl.fcntl(fd, _F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0))

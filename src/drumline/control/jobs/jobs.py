@@ -61,6 +61,7 @@ class Job:
     last_failed_start: int | None = None  # The attempt.
     failing_since: float = 0.0
     failed_builds: int = 0  # Of its libraries, since its program last ran.
+    without_folder: set[str] = field(default_factory=set)  # Nodes that lack its steps' working folder.
     driver: int | None = None
     has_hung_up: bool = False  # On this leader.
     may_have_rows: bool = True  # Unless this leader has seen its attempt begin, or its session close.
@@ -71,6 +72,11 @@ class Job:
     stacks: dict[str, str] = field(default_factory=dict)  # By process, from just before its timeout.
     stacks_asked_at: float = 0.0
     standstill: Standstill = field(default_factory=Standstill)
+
+
+def _last_homes(record: JobRecord) -> list[str]:
+    """The nodes on which its program and its steps have ended cleanly, latest first."""
+    return [node for at in reversed(record.clean_ends) for node in record.attempt_nodes[at : at + 1]]
 
 
 class Jobs:
@@ -269,6 +275,8 @@ class Jobs:
             job.record.fruitless_attempts = 0
             self._next_attempt(job, "one of its steps has ended")
             self._outbox.when_durable(self.place_drivers)
+        elif request.exit_code == 0 and job.record.exit_means == "move":
+            self._lacks_folder(job)
         elif request.exit_code is None:
             self.start_again(job, "its program was killed or stopped")
         elif request.exit_code == 0 and job.record.clean_ends and not job.record.exit_means:
@@ -286,6 +294,14 @@ class Jobs:
         if job.failed_builds >= min(BUILDS_TRIED, len(self._membership.live)):
             return self.end(job, "failed", problem)
         self.start_again(job, problem, is_charged=False)
+
+    def _lacks_folder(self, job: Job) -> None:
+        record = job.record
+        job.without_folder.add(record.node or "")
+        if job.without_folder >= self._membership.live.keys() or record.node in _last_homes(record)[:1]:
+            record.exit_code = 1
+            return self.end(job, "failed", "no node has the working folder of its step")
+        self.start_again(job, f"node {record.node} lacks its working folder", is_loss=False)
 
     def _failed_to_start(self, job: Job, problem: str) -> None:
         """The program never ran, so no restart is spent. It waits as it would for a node."""
@@ -483,7 +499,10 @@ class Jobs:
             return (each for each in self._membership.rotate() if not self._membership.trouble(each.info.id))
 
         has_stable = any(member.info.is_stable for member in self._membership.live.values())
+        lacking = job.without_folder if (job := self.running.get(record.id)) else set()
+        homes = _last_homes(record) if lacking else []
         choices = itertools.chain(
+            (each for each in sound() if each.info.id in homes) if homes else (),
             (each for each in sound() if each.info.is_stable and each.info.id not in taken)
             if has_stable
             else (),
@@ -492,7 +511,7 @@ class Jobs:
             sound(),
             self._membership.rotate(),
         )
-        if not (node := next(choices, None)):
+        if not (node := next((each for each in choices if each.info.id not in lacking), None)):
             return  # All are draining.
         info = node.info
         record.attempt_nodes.append(info.id)

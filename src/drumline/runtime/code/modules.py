@@ -37,6 +37,7 @@ from drumline.runtime.variables.recording import record
 from drumline.system.encryption import OLD_TOKEN_VARIABLE
 
 stored_modules: dict[str, Module] = {}  # In a step, or for a stored call: as the program imported them.
+served_names: set[str] = set()  # Of the modules that any session's workers have imported.
 
 
 class ModuleLibrary(MetaPathFinder):
@@ -89,6 +90,7 @@ class ModuleLibrary(MetaPathFinder):
     def serve(self, request: FindModule) -> Module | None:
         if digest := self.digest(name := request.name):
             self.served[name] = digest
+            served_names.add(name)
         elif request.version and (objection := self.libraries.objection(name, request.version, request.node)):
             return Module(None, b"", None, refusal=objection)
         if (module := self.find(name)) is None or name not in sys.modules or name in stored_modules:

@@ -9,6 +9,7 @@ from drumline.runtime.tasks import places, runner
 from drumline.runtime.tasks.client import worker_client
 from drumline.runtime.tasks.messages import BeginEffect
 from drumline.runtime.tasks.places import GangPlace
+from drumline.runtime.variables.copied import refuse_changes
 
 REPEATABLE_VARIABLE = "DRUMLINE_REPEATABLE"  # Names the step. Workers and child processes get it too.
 is_executor = False
@@ -34,6 +35,7 @@ def begin_write() -> GangPlace | None:
 
 
 def _begin(what: str) -> None:
+    refuse_changes()
     if is_executor:
         raise Error(f"a dataset's function runs again after a loss, so it cannot call {what}")
     if is_workers_child():

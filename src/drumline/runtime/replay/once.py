@@ -1,12 +1,11 @@
 """`once`: a function that a job begins at most once."""
 
-import pickle
 import threading
 from collections.abc import Callable
 from typing import TypeVar
 
 from drumline.errors import Error, ResumeError
-from drumline.runtime.code.serialization import dumps
+from drumline.runtime.code.serialization import dumps, loads
 from drumline.runtime.context import in_worker, is_submitted
 from drumline.runtime.replay.job_log import job_log
 
@@ -35,7 +34,7 @@ def once(key: str, fn: Callable[[], T]) -> T:
             if is_submitted():
                 _begin(key)
             _results[key] = dumps(fn(), f"the result of once({key!r})")
-    result: T = pickle.loads(_results[key])
+    result: T = loads(_results[key])
     return result
 
 

@@ -1,0 +1,143 @@
+"""Copies of the script's variables whose change would pass for a change of the original. It is refused."""
+
+import atexit
+import gc
+import os
+import sys
+import weakref
+from collections.abc import Callable, Collection, Iterator
+from types import BuiltinMethodType, FunctionType, MethodType
+from typing import Any, NamedTuple
+
+from drumline.errors import PicklingError
+from drumline.runtime.code import digests, namespace, serialization
+from drumline.runtime.code.code_names import READS_GLOBAL, names_used
+from drumline.runtime.variables.declarations import PER_PROCESS, SENT, is_sent, line_for
+from drumline.runtime.variables.own import is_generator, is_open_file, parts_of
+from drumline.runtime.variables.pickling import is_librarys_own
+
+_DRAWN = (
+    "this call has drawn from the script's random generator in {name}. Every call begins with the same copy "
+    "of that, so all would get the same numbers. Pass each call a seed, and make a generator of it there. If "
+    "calls are to begin alike, or seed it themselves, put {line} in your script"
+)
+_MAPPED = (
+    "this call has written to the script's memory map in {name}, but has only a copy of its contents. Open "
+    "the file in the function that writes to it"
+)
+_RETURNED = (
+    "{function} has changed {name}, but came here as a value, so it has only a copy of that variable. Have "
+    "it return what it finds. If the copy is meant, put {line} in your script"
+)
+
+
+class Copied(NamedTuple):
+    """An object in a call's pickle."""
+
+    value: Any
+    refusal: str
+    is_generator: bool
+
+
+in_call: list[tuple[Copied, str]] = []  # Of the present call, each with its digest as it arrived.
+_of_values: dict[int, Callable[[], object]] = {}  # Checks of the functions that have come as values.
+_refusals: list[str] = []
+
+
+def among(code: list[Any], objects: Collection[Any], is_lent: Callable[[Any], bool]) -> list[Copied]:
+    """The generators and the writable memory maps that the script's code holds, of those in its pickle."""
+    kinds = {kind for kind in set(map(type, objects)) if is_generator(kind) or kind.__module__ == "numpy"}
+    wanted = {id(each) for each in objects if type(each) in kinds and _is_special(each) and not is_lent(each)}
+    found: dict[int, Copied] = {}
+    space = next((e.__globals__ for e in code if type(e) is FunctionType and namespace.is_scripts(e)), {})
+    for name, value in _variables_of(code) if wanted else ():
+        for part in (each for each in _parts_of(value) if id(each) in wanted):
+            if not is_generator(type(part)):
+                found[id(part)] = Copied(part, _MAPPED.format(name=name), False)
+            elif is_sent(space, declared := name.partition(".")[0]):
+                wanted.discard(id(part))
+                found.pop(id(part), None)
+            else:
+                refusal = _DRAWN.format(name=name, line=line_for(space, SENT, declared))
+                found.setdefault(id(part), Copied(part, refusal, True))
+    return list(found.values())
+
+
+def _is_special(value: Any) -> bool:
+    if is_generator(type(value)):
+        return not is_librarys_own(value)
+    return is_open_file(value) and value.flags.writeable and getattr(value, "mode", "") != "c"
+
+
+def _variables_of(code: list[Any]) -> Iterator[tuple[str, Any]]:
+    yield from (digests.globals_of(code) | digests.attributes_of(code)).items()
+    for each in (each for each in code if type(each) is FunctionType and namespace.is_scripts(each)):
+        cells = zip(each.__code__.co_freevars, each.__closure__ or (), strict=True)
+        yield from ((name, gc.get_referents(cell)) for name, cell in cells)  # It may be empty.
+        yield each.__name__, [each.__defaults__, each.__kwdefaults__]
+
+
+def _parts_of(whole: Any) -> Iterator[Any]:
+    pending, seen = [whole], set[int]()
+    for each in pending:
+        if id(each) not in seen:
+            seen.add(id(each))
+            yield each
+            pending += [each.__self__] if type(each) in (MethodType, BuiltinMethodType) else ()
+            pending += (parts_of(each) or {}).values()
+
+
+def with_copies(code: Any, copies: list[Copied]) -> Any:
+    in_call.extend((each, digests.digest(each.value)) for each in copies)
+    return code
+
+
+def _guard_value(function: FunctionType) -> None:
+    """It is checked when it is dropped, and whenever this process's work is about to count."""
+    space, known = function.__globals__, namespace.variables()
+    names = names_used(function.__code__, (*READS_GLOBAL, "STORE_GLOBAL"))
+    names = [name for name in names if name in space and namespace.is_in_use(name)]
+    names = [name for name in names if not (is_sent(known, name) or name in known.get(PER_PROCESS, ()))]
+    if not (first := {name: digests.digest(space[name]) for name in names}):
+        return
+    key, title = id(function), function.__qualname__
+
+    def check() -> None:
+        for name in digests.changed_since(first, {name: digests.digest(space.get(name)) for name in first}):
+            _refusals.append(_RETURNED.format(function=title, name=name, line=line_for(known, SENT, name)))
+            del first[name]
+
+    _of_values[key] = check
+    weakref.finalize(function, lambda: _of_values.pop(key, lambda: None)()).atexit = False
+
+
+serialization.on_copied_function.append(_guard_value)
+
+
+def refuse_changes(may_draw: bool = True) -> None:
+    """A step or a gang may draw from the script's generators, since it runs but once."""
+    for each, first in in_call:
+        if not (may_draw and each.is_generator) and digests.digest(each.value) != first:
+            raise PicklingError(each.refusal)
+    for check in list(_of_values.values()) if _of_values else ():
+        check()
+    if _refusals:
+        refusal = _refusals[0]
+        _refusals.clear()
+        raise PicklingError(refusal)
+
+
+def forget_values() -> None:
+    """As a task begins."""
+    _of_values.clear()
+    _refusals.clear()
+
+
+@atexit.register
+def _fail_program() -> None:
+    try:
+        refuse_changes()
+    except PicklingError as error:
+        sys.stdout.flush()
+        print(f"drumline: {error}", file=sys.stderr, flush=True)
+        os._exit(1)

@@ -1,0 +1,175 @@
+"""A process has one copy of the script's variables and classes. What a copy would hide is refused."""
+
+import textwrap
+
+import pytest
+
+TOP = "import enum, random\nimport numpy as np\nimport drumline as dl\n"
+
+
+@pytest.fixture
+def output(shared_cluster):
+    def run(text, code=0):
+        done = shared_cluster.run(TOP + textwrap.dedent(text), check=False)
+        assert done.returncode == code, done.output
+        return (done.stderr if code else done.stdout).strip()
+
+    return run
+
+
+def test_an_arguments_methods_see_the_variables_of_the_call(output):
+    text = """
+        CUT, SEEN = 0, []
+
+        class Model:
+            def cut(self):
+                SEEN.append(CUT)
+
+        def ask(model):
+            model.cut()
+            return SEEN
+
+        def blind(model):
+            return model.cut() or model.cut.__globals__["SEEN"]
+
+        model, refs = dl.put(Model()), []
+        for CUT in 2, 5:
+            refs += dl.remote(ask).remote(model), dl.remote(blind).remote(model)
+        print(dl.get(refs))
+    """
+    assert output(text) == "[[2], [2], [5], [5]]"
+
+
+SWEEP = """
+    class Config:
+        rate = 0
+
+    refs = []
+    for Config.rate in 1, 2:
+        refs.append(dl.put(Config()))
+    print(dl.get([dl.remote(lambda config: config.rate).remote(each) for each in refs]))
+"""
+
+
+def test_a_class_that_has_changed_since_a_put_is_refused_unless_declared(output):
+    assert "Config.rate has changed since a value of this call was put" in output(SWEEP, code=1)
+    assert output("\n    __sent__ = ['Config']" + SWEEP) == "[2, 2]"
+
+
+ACTOR = """
+    CUT = 0
+
+    class Model:
+        seen = 0
+
+        def cut(self):
+            return CUT
+
+    @dl.remote
+    class Judge:
+        def judge(self, model: Model):
+            Model.seen += 1
+            return Model.seen, model.cut(){}
+
+    judge, model = Judge.remote(), dl.put(Model())
+    for CUT in 0, 5, 5:
+        print(*dl.get(judge.judge.remote(model)), *dl.get(judge.judge.remote(Model())), end=", ")
+"""
+
+
+def test_an_actors_arguments_see_what_the_caller_has_changed_and_undo_nothing(output):
+    assert output(ACTOR.format("")) == "1 0 2 0, 3 5 4 5, 5 5 6 5,"
+
+
+def test_an_actor_and_its_argument_cannot_differ_on_a_variable(output):
+    assert "CUT has changed since this actor was made" in output(ACTOR.format(" + CUT"), code=1)
+
+
+@pytest.mark.parametrize("made", ["dl.get(dl.remote(make).remote())", "dl.once('make', make)"])
+@pytest.mark.parametrize("use", ["{}(1)", "kept = {}; kept(1)"])
+def test_a_returned_function_cannot_change_its_copy_of_a_variable(output, made, use):
+    text = f"""
+        COMPLAINTS = []
+
+        def make():
+            return lambda error: COMPLAINTS.append(error)
+
+        {use.format(made)}
+    """
+    assert "has changed COMPLAINTS, but came here as a value" in output(text, code=1)
+
+
+def test_a_returned_function_keeps_what_its_task_has_fitted(output):
+    text = """
+        FITTED = {}
+
+        def fit():
+            FITTED.update(slope=3, again=lambda: FITTED)
+            return lambda x: FITTED["slope"] * x
+
+        print(dl.get(dl.remote(fit).remote())(2), FITTED)
+    """
+    assert output(text) == "6 {}"
+
+
+def test_a_task_has_the_subclasses_and_the_members_attributes(output):
+    text = """
+        class Check: ...
+        class Drift(Check): ...
+        class Bias(Check): ...
+
+        class City(enum.Enum):
+            LEEDS = "leeds", 30
+
+            def __init__(self, folder, limit):
+                self.limit = limit
+
+        ROW = np.zeros(2, [("limit", int)])[0]
+
+        @dl.remote
+        def look(_):
+            City.LEEDS.limit += 1
+            return *(each.__name__ for each in Check.__subclasses__()), City.LEEDS.limit, ROW["limit"]
+
+        print(*dl.get(look.remote(0)), *dl.get(look.remote(Drift())))
+        City.LEEDS.limit = ROW["limit"] = 50
+        print(*dl.get(look.remote(0)))
+    """
+    assert output(text) == "Drift Bias 31 0 Drift Bias 31 0\nDrift Bias 51 50"
+
+
+@pytest.mark.parametrize(
+    ("rng", "use"),
+    [
+        ("np.random.default_rng()", "dl.get(dl.remote(lambda: rng.random()).remote())"),
+        ("{'a': random.Random(1)}", "dl.get(dl.remote(lambda: rng['a'].random()).remote())"),
+        ("np.random.RandomState(1).rand", "dl.range(4).map_batches(lambda rows: rows * rng()).collect()"),
+    ],
+)
+def test_calls_cannot_all_draw_from_one_copy_of_a_generator(output, rng, use):
+    assert "drawn from the script's random generator in rng" in output(f"rng = {rng}\n{use}", code=1)
+    output(f"__sent__, rng = ['rng'], {rng}\n{use}")
+
+
+def test_a_librarys_own_object_goes_by_name(output):
+    text = """
+        from os import environ
+        from numpy.random import rand
+
+        @dl.remote
+        def draw(seed):
+            np.random.seed(seed)
+            return rand() == np.random.RandomState(seed).rand(), "DRUMLINE_WORKER_PID" in environ
+
+        print(*dl.get(draw.remote(3)))
+    """
+    assert output(text) == "True True"
+
+
+def test_a_task_cannot_write_to_its_copy_of_a_memory_map(output, tmp_path):
+    text = f"""
+        table = np.memmap({str(tmp_path / "table")!r}, "u1", "w+", shape=4)
+        assert dl.get(dl.remote(lambda: table.sum()).remote()) == 0
+        dl.get(dl.remote(lambda: table.fill(1)).remote())
+    """
+    assert "written to the script's memory map in table" in output(text, code=1)
