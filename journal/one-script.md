@@ -24,3 +24,14 @@ A first patch for those rules changed two kinds of program in silence, and left 
 Only a step that takes results is stored with all of the script's small classes. Otherwise every step would import PyTorch if one of them is a layer.
 
 cloudpickle's table of classes is replaced by an object that picks a table by a context variable. Swapping its contents, as the first patch did, showed a stored call's classes to other threads. Polars pickles an expression's function with cloudpickle itself, so a table of our own would not do.
+
+**Cost.** Microseconds of CPU for a call, in the program and the worker together, on a busy machine. Medians of three to six alternating runs.
+
+| Call | 0.8.0 | Now |
+|---|---|---|
+| No arguments | 77 | 80 |
+| A `put` of the script's class | 214 | 227 |
+| An instance as the argument | 285 | 321 |
+| Two tasks in turn that share a class | 789 | 254 |
+
+**Test of the kind.** `tests/steps/test_generated_scripts.py` runs seeded programs in one process, through tasks and through steps. `SCRIPT_SEEDS=12` passed. It showed one thing that stays, by rule 1: a returned function's copy of a list may be changed unrefused, if the receiving task knows that list only by another name.

@@ -127,8 +127,9 @@ def refuse_changes(may_draw: bool = True) -> None:
         raise PicklingError(refusal)
 
 
-def forget_values() -> None:
+def forget() -> None:
     """As a task begins."""
+    in_call.clear()
     _of_values.clear()
     _refusals.clear()
 
