@@ -23,7 +23,7 @@ _IDLE = """weakref.ReferenceType weakref.ProxyType weakref.CallableProxyType _ab
     contextlib._GeneratorContextManager contextlib._BaseExitStack concurrent.futures.thread
     functools.cached_property"""
 # Drumline's own, which stand for this process or for something that lies elsewhere.
-_OWN = "training.member runtime protocol lightning torch data.dataset"
+_OWN = "training.member runtime protocol lightning torch boosting lightgbm xgboost data.dataset"
 _HANDLES = frozenset(f"drumline.{each}" for each in _OWN.split())
 _EXEMPT = frozenset(
     f"{_FILES} {_CONNECTIONS} {_LOCKS} {_LOGGERS} {_PROFILERS} {PROGRESS_BARS} {_IDLE}".split()
