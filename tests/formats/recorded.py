@@ -1,6 +1,7 @@
 """Datasets whose blocks some release has cut or ordered otherwise than the one before.
 
-`dataset-record-7-NAME.bin` is what `record_of` gave under release 0.7.0, and running this wrote that of 8.
+`dataset-record-7-NAME.bin` is what `record_of` gave under release 0.7.0, and running this under later ones
+wrote those of 8 and 9.
 Changing a dataset outdates its file.
 """
 
@@ -149,6 +150,14 @@ def scattered():
     )
 
 
+def widened():
+    """Its lists of texts, Booleans and categories are cut otherwise from version 9."""
+    text = (c("id") % 7).cast(pl.String)
+    return dl.range(500_000, blocks=1).select(
+        "id", words=pl.concat_list(text, text), is_even=c("id") % 2 == 0, kind=text.cast(pl.Categorical)
+    )
+
+
 DATASETS = {
     "grown": grown,
     "uneven": uneven,
@@ -167,4 +176,4 @@ def kept(name, version=7):
 
 if __name__ == "__main__":
     with dl.connect(nodes=1, slots=2):
-        kept("scattered", record.VERSION).write_bytes(record_of(scattered().plan, scatter_seed=7))
+        kept("widened", record.VERSION).write_bytes(record_of(widened().plan))

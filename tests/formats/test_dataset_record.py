@@ -11,7 +11,7 @@ from drumline.data.logical.optimizer import node_keys, optimize
 from drumline.data.logical.plan import ByRow
 from drumline.data.planner import query, record, sizes
 from drumline.data.resuming import is_of_old_release
-from tests.formats.recorded import DATASETS, joined, kept, record_of, scattered
+from tests.formats.recorded import DATASETS, joined, kept, record_of, scattered, widened
 from tests.training.programs import order_sensitive
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -28,6 +28,13 @@ def test_a_record_of_the_last_release_gets_its_own_blocks(name):
 def test_a_record_of_scattered_rows_gets_its_own_blocks():
     saved = kept("scattered", 8).read_bytes()
     assert record.decode(record_of(scattered().plan, saved)).outputs == record.decode(saved).outputs
+
+
+def test_frames_are_sized_as_in_the_release_that_began_the_record():
+    old, new = (kept("widened", version).read_bytes() for version in (8, 9))
+    assert record.decode(old).outputs != record.decode(new).outputs
+    for saved in old, new:
+        assert record.decode(record_of(widened().plan, saved)).outputs == record.decode(saved).outputs
 
 
 @pytest.mark.parametrize("name", ["1", "2", "3", "4", "5-fenced", "6-sorted"])

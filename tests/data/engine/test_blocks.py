@@ -8,7 +8,7 @@ import polars as pl
 import pytest
 
 from drumline.data.operators.blocks import WriteBlocks
-from drumline.data.operators.codec import codec_for
+from drumline.data.operators.codec import codec_for, size_of
 from drumline.data.operators.work import Output
 from drumline.data.planner.flow import StoredBlocks
 from drumline.data.scheduler.stage import Needs, Stage
@@ -55,3 +55,17 @@ def test_a_blocks_buffers_are_its_serialised_batch():
     for rows in (frame, frame.slice(5, 11)):
         coder = codec_for(rows)
         assert b"".join(coder.buffers(rows)) == coder.batch(rows).serialize().to_pybytes()
+
+
+@pytest.mark.parametrize(
+    ("values", "row_bytes"),
+    [
+        (pl.Series([["a"] * 10]), 170),
+        (pl.Series([{"in": {"words": ["a"] * 10}}]), 170),
+        (pl.Series([[True] * 512], dtype=pl.Array(pl.Boolean, 512)), 512),
+        (pl.Series(["x" * 100], dtype=pl.Categorical), 116),
+        (pl.Series([["x" * 100] * 2], dtype=pl.List(pl.Enum(["x" * 100]))), 232),
+    ],
+)
+def test_a_frame_is_sized_by_its_widest_form(values, row_bytes):
+    assert row_bytes <= size_of(values.new_from_index(0, 1000).to_frame()) / 1000 <= 1.2 * row_bytes

@@ -2,6 +2,7 @@
 
 import io
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from functools import cached_property, lru_cache
 from itertools import accumulate
 from typing import Any
@@ -21,6 +22,9 @@ DataType = pl.DataType | pl.datatypes.DataTypeClass
 
 _STACKED = b"stacked"  # Ends the id of a codec that stacks columns.
 _NO_WIDTH = "__drumline_array_of_no_width"
+TEXT_BYTES = 16  # That locate each text, which for short ones are nearly all.
+_WIDENING = pl.String, pl.Binary, pl.Boolean, pl.Categorical, pl.Enum
+plan_version = ContextVar("plan_version", default=9)  # Of the query whose task is running.
 _FEW_PARCELS = 16  # Arrow reads up to this many as fast as `FlatParcels` does.
 
 
@@ -179,9 +183,37 @@ def _values_or_hashes(column: pl.Series) -> NDArray[Any]:
 
 
 def size_of(frame: pl.DataFrame) -> int:
-    # Polars leaves out the 16 bytes that locate each text, which for short ones are nearly all.
-    texts = sum(isinstance(dtype, pl.String | pl.Binary) for dtype in frame.dtypes)
-    return max(int(frame.estimated_size()) + 16 * texts * frame.height, frame.height)
+    """In the widest form that it takes on its way. Frames are cut by it, so it is part of the plan."""
+    size, dtypes = int(frame.estimated_size()), frame.dtypes
+    if plan_version.get() < 9:
+        size += TEXT_BYTES * frame.height * sum(isinstance(dtype, pl.String | pl.Binary) for dtype in dtypes)
+    else:
+        size += sum(_widening(frame.to_series(at)) for at, dtype in enumerate(dtypes) if _widens(dtype))
+    return max(size, frame.height)
+
+
+def _widens(dtype: DataType) -> bool:
+    return isinstance(dtype, _WIDENING) or (dtype.is_nested() and any(map(_widens, leaves_of(dtype))))
+
+
+def _widening(values: pl.Series) -> int:
+    """What Polars leaves out. A Boolean takes a byte in NumPy, and a category is stored as its text."""
+    match values.dtype:
+        case pl.String() | pl.Binary():
+            return TEXT_BYTES * len(values)
+        case pl.Boolean():
+            return len(values)
+        case pl.Categorical() | pl.Enum():
+            return TEXT_BYTES * len(values) + int(values.cat.len_bytes().cast(pl.Int64).sum())
+        case pl.Struct():
+            return sum(_widening(field) for field in values.struct.unnest() if _widens(field.dtype))
+        case pl.Array(inner=pl.String() | pl.Binary() | pl.Boolean() as inner, size=size):
+            return len(values) * size * (1 if inner == pl.Boolean else TEXT_BYTES)
+        case pl.Array(size=0):
+            return 0
+        case pl.List() | pl.Array():
+            return _widening(values.explode())
+    return _widening(values.to_physical())  # A map is a list of structs.
 
 
 def side_by_side(columns: Iterable[pl.Series]) -> pl.DataFrame:

@@ -92,3 +92,4 @@ class StageProgram:
     name: str
     branches: Sequence[tuple[Reader, Sequence[Step]]]
     sink: Sink
+    version: int = 9  # Of its query's record.
