@@ -65,11 +65,11 @@ def error_of(state: dict, rows: dl.Dataset) -> float:
 def merge():
     """Takes each file that the table lacks: all on the first night, and two after a night that was missed."""
     try:
-        table = dl.read_delta(args.table)
+        last = dl.read_delta(args.table).select(pl.col("sent").max()).collect().item()
     except FileNotFoundError:
+        last = None
+    if last is None:
         last = min([args.day, *(date.fromisoformat(e.stem) for e in args.logs.glob("*.csv"))]) - timedelta(1)
-    else:
-        last = table.select(pl.col("sent").max()).collect().item()
     if last > args.day:  # Tonight's file would undo later corrections.
         print(f"{args.day}: nothing to do, since the table has got to {last}")
         return dl.stop(0)
@@ -80,17 +80,19 @@ def merge():
     rows = dl.concat(files).with_columns(day=pl.col("at").dt.date())
     if len(files) > 1:
         rows = rows.filter(pl.col("sent") == pl.col("sent").max().over("trip"))
-    return dl.later(rows.write_delta, args.table, mode="merge", on=["day", "trip"], partition_by="day")
+    # On the trip alone, since a correction may move it to another day.
+    return dl.later(rows.write_delta, args.table, mode="merge", on="trip", partition_by="day")
 
 
 @dl.step(repeatable=True)
 def features():
-    """A day's name has the last file that changed it, so just the changed days are made."""
-    trips, days = dl.read_delta(args.table), days_from(args.day - timedelta(args.window - 1))
-    newest = trips.filter(pl.col("day") >= days[0]).group_by("day").agg(pl.col("sent").max())
-    sent, made = dict(newest.collect().rows()), {}
-    for day in days:
-        rows, kept = features_of(trips.filter(day=day)), f"{FEATURES}/{day}/{sent[day]}"
+    """Only changed days are made: a name has the day's newest file, and its count in case a trip left."""
+    trips, made = dl.read_delta(args.table), {}
+    window = trips.filter(pl.col("day").is_between(args.day - timedelta(args.window - 1), args.day))
+    for day, sent, count in sorted(
+        window.group_by("day").agg(pl.col("sent").max(), pl.len()).collect().rows()
+    ):
+        rows, kept = features_of(trips.filter(day=day)), f"{FEATURES}/{day}/{sent}/{count}"
         made[day] = dl.later(rows.keep, kept, days=3, exists="reuse") if args.keep else rows
     return made
 

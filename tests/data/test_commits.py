@@ -600,3 +600,27 @@ def test_a_reader_may_help_a_writer_whose_grant_hides_missing_keys(s3_store, mon
     monkeypatch.setattr(S3Client, "read", forbidding(S3Client.read))
     assert table.write("b0")
     assert table.folder.destination.read(f"{table.folder.path}/missing") is None
+
+
+def test_a_write_that_begins_spares_one_that_is_about_to_commit_other_partitions(new_table):
+    first = begin_days(table := new_table(), "b0")
+    first.close([f"day={day}/{day}.staged" for day in DAYS["b0"]], None)
+    second = begin_days(table, "d0")
+    first.commit()
+    first.clean_up()
+    assert table.end(second, "d0") and table.read() == ["a0", "b0", "b0", "d0"]
+
+
+def test_a_store_may_answer_a_copy_of_a_file_that_has_gone_with_400(s3_store):
+    s3_store.refuse = lambda request: (
+        (400, "InvalidArgument")
+        if request.action in ("PUT", "FILL") and ".upload-" not in request.key
+        else None
+    )
+    files = Folder("s3://b/t", s3_store.options()).destination
+    for target in "b/t/marker", f"b/t/{WriteId('a0', 0).part(0, 1, 1)}":
+        files.move("b/t/staged/gone", target)
+        s3_store.objects["t/staged/here"] = b"x"
+        with pytest.raises(OSError, match="InvalidArgument"):
+            files.move("b/t/staged/here", target)
+    assert not s3_store.uploads

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import drumline as dl
+from drumline.data.files.local import LocalStorage
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
@@ -100,3 +101,64 @@ def test_a_folder_that_readers_leave_out_is_no_partition(tmp_path, place):
     replace(table, 1)
     dl.drop_partitions(table, {"day": [2]})
     assert (ids(table), ids(table / place)) == ([11], [1, 2])
+
+
+def test_a_reader_that_a_commit_overtakes_gets_its_rows(tmp_path, monkeypatch):
+    table, real = made(tmp_path, "pyarrow", [1, 2]), LocalStorage.list
+    rows = dl.read_parquet(table)
+
+    def late(storage, folder, *more):
+        if folder.endswith("day=2"):
+            monkeypatch.undo()
+            dl.from_polars(pl.select(day=3, id=pl.lit(2, pl.Int64))).write_parquet(
+                table, partitions={"day": [2, 3]}
+            )
+        return real(storage, folder, *more)
+
+    monkeypatch.setattr(LocalStorage, "list", late)
+    assert sorted(rows.collect()["id"]) == [1, 2]
+
+
+def test_a_sample_that_has_been_replaced_stops_no_query_of_another_day(tmp_path, monkeypatch):
+    table, real = made(tmp_path, "drumline", [1, 2]), LocalStorage.open
+
+    def late(storage, file):
+        if "day=2" in file.path:
+            monkeypatch.undo()
+            replace(table, 2)
+        return real(storage, file)
+
+    monkeypatch.setattr(LocalStorage, "open", late)
+    assert dl.read_parquet(table).filter(day=1).count() == 1
+
+
+def test_letters_outside_ascii_name_a_folder_as_spark_does(tmp_path):
+    table = made(tmp_path, "polars", ["München", "x"])
+    replace(table, "München")
+    assert [each.parent.name for each in table.glob("day=M*/*.parquet")] == ["day=München"]
+    for found in (
+        pq.read_table(made(tmp_path / "ours", "drumline", ["München", "x"]))["day"].to_pylist(),
+        pl.read_parquet(tmp_path / "ours/trips")["day"],
+    ):
+        assert list(found) == ["München", "x"]
+
+
+def test_a_key_in_a_zone_whose_offset_had_seconds_keeps_its_instant(tmp_path):
+    days = pl.Series([datetime(1900, 1, 1), datetime(2027, 1, 1)]).dt.replace_time_zone("Europe/Paris")
+    rows = dl.read_parquet(made(tmp_path, "drumline", days))
+    assert rows.filter(pl.col("day") == pl.lit(days.to_physical()[0]).cast(days.dtype)).count() == 1
+
+
+def test_a_folder_of_text_files_may_have_several_null_keys(tmp_path):
+    null = "__HIVE_DEFAULT_PARTITION__"
+    for day, hour in ("2027-01-01", 7), (null, null):
+        (folder := tmp_path / f"day={day}/hour={hour}").mkdir(parents=True)
+        (folder / "a.csv").write_text("id\n1\n")
+    assert dl.read_csv(tmp_path).collect().rows() == [(1, date(2027, 1, 1), 7), (1, None, None)]
+
+
+@pytest.mark.parametrize("format", ["parquet", "delta"])
+def test_a_texts_bounds_are_not_compared_in_an_enums_order(tmp_path, format):
+    getattr(dl.from_polars(pl.DataFrame({"level": ["high", "low"]})), f"write_{format}")(tmp_path)
+    is_low = pl.col("level") == pl.lit("low", pl.Enum(["low", "middle", "high"]))
+    assert getattr(dl, f"read_{format}")(tmp_path).filter(is_low).count() == 1

@@ -458,3 +458,40 @@ def test_a_filter_does_not_hide_the_lost_partition_of_an_old_table(tmp_path, end
         for days in [1], [0, 1]:
             with pytest.raises(dl.InputError, match="lacks some"):
                 dl.read_parquet(tmp_path).filter(pl.col("day").is_in(days)).count()
+
+
+def write_hour(table, day, hour, below=0):
+    """Through the table's folder, or one that lies so many levels below it."""
+    keys, rows = [("day", day), ("hour", hour)], dl.from_polars(pl.select(day=day, hour=hour, delay=5))
+    folder = table.joinpath(*(f"{key}={value}" for key, value in keys[:below]))
+    rows.write_parquet(folder, partitions={key: [value] for key, value in keys[below:]} or None)
+
+
+@pytest.mark.parametrize("below", [0, 1, 2])
+def test_a_new_hour_does_not_hide_the_loss_of_its_day(connected, tmp_path, below):
+    for day, hour in (1, 23), (2, 0), (2, 1):
+        write_hour(tmp_path, day, hour, below)
+    shutil.rmtree(tmp_path / "day=2")
+    with pytest.raises(dl.Error, match=r"day=2.*drop_partitions"):
+        write_hour(tmp_path, 2, 3, below)
+        dl.read_parquet(tmp_path).filter(day=2).count()
+    assert dl.read_parquet(tmp_path).filter(day=1).count() == 1
+    dl.drop_partitions(tmp_path, "missing")
+    write_hour(tmp_path, 2, 3, below)
+    assert dl.read_parquet(tmp_path).count() == 2
+
+
+def test_a_partition_that_a_drop_inside_it_has_emptied_is_not_lost(connected, tmp_path):
+    for day, hour in (1, 0), (1, 1), (2, 0):
+        write_hour(tmp_path, day, hour)
+    for hour in 0, 1:
+        dl.drop_partitions(tmp_path / "day=1", {"hour": [hour]})
+        assert dl.read_parquet(tmp_path).count() == 2 - hour
+
+
+def test_a_writer_knows_that_s3_keeps_no_folder_of_an_emptied_partition():
+    first, later = WriteId("a" * 16, 0), WriteId("b" * 16, 0)
+    files = [f"b/t/day=2/city={city}/{first.part(city, 4, 1)}" for city in (2, 3)]
+    files.append(f"b/t/day=1/city=2/{later.part(0, 1, 1)}")
+    receipts = [Receipt(1, "b/t", 9, first, partitions=4), Receipt(2, "b/t/day=1", 3, later)]
+    assert losses(files, [], receipts) and not losses(files, [], receipts, on_s3=True)

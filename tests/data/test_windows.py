@@ -300,3 +300,18 @@ def test_aggregates_over_keys_that_hardly_repeat_skip_the_join(connected, monkey
 
     halves = dl.from_polars(frame).repartition(2).materialize()
     assert_frame_equal(query(halves).collect(), query(frame))
+
+
+@pytest.mark.parametrize("dtype", [pl.Int32, pl.Boolean, pl.Decimal(9, 1), pl.Float32], ids=str)
+@pytest.mark.parametrize("name", ["sum", "max", "mean"])
+def test_a_weighted_window_keeps_its_fractions(connected, monkeypatch, dtype, name):
+    frame = ROWS.select("id", "j", n=(pl.col("id") % 7).cast(dtype))
+    weighted = getattr(n, f"rolling_{name}")(3, weights=[0.2, 0.3, 0.5])
+    cut_small(monkeypatch, 600)
+    for query in (
+        lambda rows: rows.with_columns(a=weighted, b=weighted.over("j")).with_columns(pl.col("a") * 2),
+        lambda rows: rows.group_by("j").agg(a=weighted, b=weighted.sum() * 2).sort("j"),
+    ):
+        expected = query(frame.cast({"n": pl.Float32 if dtype == pl.Float32 else pl.Float64}))
+        found = query(dl.from_polars(frame).repartition(5)).collect()
+        assert_frame_equal(found["a", "b"], expected["a", "b"], abs_tol=1e-4)

@@ -1,5 +1,7 @@
 """A write that a step returns is made exactly once, and code that may run again makes none."""
 
+import textwrap
+
 import polars as pl
 import pytest
 
@@ -403,3 +405,44 @@ def test_a_failed_night_takes_a_corrected_delivery_when_its_steps_are_named(nigh
     assert [merge(night, 1, 10, [1]), merge(night, 2, 20, [2, 1])] == [0, 1]
     assert merge(night, 2, 21, [2, 1], "--redo", "merge", "--redo", "features") == 0
     assert minutes_by_day(night) == [21, 21] and night.ids("features") == [10, 42]
+
+
+OTHER_DAY = """
+from drumline.data.write import publish
+
+def stop_all():
+    "As a write of another day does, once the others have stalled."
+    for each in publish.Folder("days", dict()).stagings():
+        each.settle()
+
+def write_day():
+    return dl.later(rows_of(1).with_columns(day=1).write_parquet, "days", partitions=dict(day=[1]))
+"""
+
+
+def test_a_lost_write_that_another_has_stopped_is_made_by_its_successor(night):
+    fault = "die_at_entry('committing', after=True, meanwhile=stop_all)"
+    step = f"@dl.step\ndef add():\n    {fault}\n    return write_day()"
+    assert night.write(OTHER_DAY + step).submit() == 0 and night.has_died() and night.ids("days") == [1]
+    assert not list(night.folder.glob("days/.drumline-st*"))
+
+
+@pytest.mark.parametrize(("times", "code"), [(2, 0), (3, 1)])
+def test_a_write_that_was_stopped_for_another_days_sake_begins_again(night, times, code):
+    night.write(
+        OTHER_DAY
+        + textwrap.dedent(f"""
+        def plant(real=publish.Write.commit):
+            def stalled(*arguments):
+                any(first_time(f"stop{{at}}") for at in range({times})) and stop_all()
+                return real(*arguments)
+            publish.Write.commit = stalled
+
+        @dl.step
+        def add():
+            with_its_calls(plant), plant()
+            return write_day()
+    """)
+    )
+    assert night.submit() == code and len(list(night.folder.glob("days/day=1/*"))) == 1 - code
+    assert not list(night.folder.glob("days/.drumline-st*"))

@@ -22,10 +22,11 @@ class Request(NamedTuple):
     key: str  # Or the listed prefix, or the role.
     signer: str | None  # The access key.
     fields: dict[str, str]
+    headers: dict[str, str] = {}  # By their names in lower case.
 
 
 class FakeS3:
-    """All buckets share `objects`. `refuse(request)` may return a status and an error code to answer with."""
+    """All buckets share `objects`. `refuse(request)` may return a status, an error code and any headers."""
 
     def __init__(self, port):
         self.url = f"http://127.0.0.1:{port}"
@@ -73,12 +74,13 @@ class _Handler(BaseHTTPRequestHandler):
         )
         key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
         signer = re.search(r"Credential=([^/]+)", self.headers.get("Authorization", ""))
-        self.s3.requests.append(request := Request(action, key, signer and signer[1], fields))
+        headers = {name.lower(): value for name, value in self.headers.items()}
+        self.s3.requests.append(request := Request(action, key, signer and signer[1], fields, headers))
         if (refusal := self.s3.refuse(request)) == CUT_SHORT:
             return self.reply(200)
         if refusal:
             error = _xml(Error=_xml(Code=refusal[1], Message="Refused by the test"))
-            return self.reply(refusal[0], _xml(ErrorResponse=error) if is_sts else error)
+            return self.reply(refusal[0], _xml(ErrorResponse=error) if is_sts else error, *refusal[2:])
         getattr(self, f"on_{action.lower()}")(request)
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer

@@ -1,7 +1,8 @@
 """The codes that vocabularies gave a run's rows, which a warm start compares, tracked or not."""
 
 import json
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import partial
 from graphlib import TopologicalSorter
 from typing import Any, NamedTuple
 
@@ -16,6 +17,7 @@ from drumline.data.logical.digests import Digester, set_variables_in
 from drumline.data.logical.fingerprint import calls_function, settings_of
 from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.optimizer import Wanted, needs_of
+from drumline.data.logical.pinning import reads_of
 from drumline.data.logical.plan import Concat, Plan, Scan, walk
 from drumline.data.logical.recode import Recode
 from drumline.data.used_vocabularies import Uses as Uses
@@ -132,7 +134,12 @@ class _Search:
         self._order = list(TopologicalSorter(graph).static_order())
         self._tables = {node: _tables_in(node) for node in graph}
         self._tables[plan] += _tables_of(loaded)  # Which function loaded them is not known.
-        self._notes = {node: _notes_of(node, self._tables[node], reads_all) for node in graph}
+        self._notes = {node: _notes_of(node, self._tables[node], reads_all, self._filters) for node in graph}
+
+    def _filters(self, source: FileSource) -> list[pl.Expr | None]:
+        stored = (self._inputs[node][0] for node in self._inputs if isinstance(node, Materialized))
+        reads = (each for plan in (self._plan, *stored) for each in reads_of(plan))
+        return [each.predicate for each in reads if each.source is source] or [None]
 
     def tables_of(self, node: Plan, column: str) -> list[pl.DataFrame]:
         return [table for name, table in self._tables[node] if name == column]
@@ -211,7 +218,12 @@ def _tables_of(states: Collection[str]) -> list[tuple[str, pl.DataFrame]]:
     return [(name, _table_of(values)) for name, values in columns]
 
 
-def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]], reads_all: bool) -> dict[str, _Note]:
+def _notes_of(
+    node: Plan,
+    tables: list[tuple[str, pl.DataFrame]],
+    reads_all: bool,
+    filters: Callable[[FileSource], list[pl.Expr | None]],
+) -> dict[str, _Note]:
     """For the codes that begin in this node. A function may put them in any column."""
     notes = [
         (name, _Note(frozenset([tuple(_line_from(_code(table, last)))]), isinstance(node, Recode)))
@@ -219,9 +231,10 @@ def _notes_of(node: Plan, tables: list[tuple[str, pl.DataFrame]], reads_all: boo
         if type(last := table["code"].max()) is int
     ]
     if isinstance(node, Scan) and isinstance(source := node.source, FileSource) and source.is_columnar:
-        entries = list(footer_entries(source.storage, source.some_latest_files(), NOTE))
+        some, others = source.latest_files(partial(filters, source))
+        entries = list(footer_entries(source.storage, some, NOTE))
         if entries or reads_all:  # A huge table of raw rows is spared a request for each file.
-            entries += footer_entries(source.storage, source.other_latest_files(), NOTE)
+            entries += footer_entries(source.storage, others, NOTE)
         for text in dict.fromkeys(text for _, text in entries):
             notes += msgspec.json.decode(text, type=dict[str, _Note]).items()
     elif isinstance(node, Scan) and isinstance(node.source, KeptSource):

@@ -40,6 +40,7 @@ from drumline.data.logical.keys import (
 )
 from drumline.data.logical.plan import JoinKind, Keep, Plan
 from drumline.data.logical.subsets import Validation
+from drumline.data.logical.weights import with_true_type
 from drumline.data.logical.window_nodes import AsofStrategy, JoinAsof
 from drumline.data.operators.codec import map_leaves
 from drumline.data.operators.steps import Constructor
@@ -558,6 +559,7 @@ class GroupBy:
         """One row for each group: its keys, then any Polars aggregates of its rows."""
         keys, aggregates = self._keys, parse_expressions(*aggs, **named_aggs)
         aggregates = tuple(without_added_places(each, len(keys.computed)) for each in aggregates)
+        aggregates = tuple(with_true_type("group_by", each, keys.plan.schema) for each in aggregates)
         plan: Plan = nodes.Aggregate((without_shadowed(keys, aggregates),), keys.columns, aggregates)
         return Dataset(nodes.Reshape((plan,), "rename", (keys.computed,), {}) if keys.computed else plan)
 

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import itertools
 import logging
+import os
 import random
 import threading
 import time
@@ -41,6 +42,7 @@ _SILENCE_S = 10
 _RENEWALS = 3  # The driver may lend keys that have expired as well.
 _answered: set[S3Endpoint] = set()
 _skipping: set[S3Endpoint] = set()  # See `gaps.py`.
+_regions: dict[str, str] = {}  # By bucket.
 _creation_lock = threading.Lock()  # A botocore session is not safe for threads, though its clients are.
 
 
@@ -109,6 +111,12 @@ class S3Client:
             if not page.get("IsTruncated"):
                 return
             query["ContinuationToken"] = page["NextContinuationToken"]
+
+    def region_of(self, folder: str) -> str | None:
+        """The one that the store sends a request for this folder to, if it names any."""
+        bucket, key = _place(folder).values()
+        self._request(lambda s3: s3.list_objects_v2(Bucket=bucket, Prefix=f"{key}/", MaxKeys=1))
+        return _regions.get(bucket)
 
     def read(self, path: str, span: range | None = None) -> tuple[bytes, File]:
         """The bytes, and the object from which they came."""
@@ -271,7 +279,18 @@ def _session() -> Any:
     }
     for operation, root in roots.items():
         session.register(f"before-parse.s3.{operation}", partial(_require_result, root))
+    session.register("needs-retry.s3", _note_region)
     return session
+
+
+def _note_region(response: Any, request_dict: dict[str, Any], **_: Any) -> None:
+    if response and (region := response[0].headers.get("x-amz-bucket-region")):
+        _regions[request_dict["context"]["input_params"]["Bucket"]] = region
+
+
+def ca_bundle() -> str | None:
+    """The authorities that requests trust, if not the usual ones."""
+    return _session().get_config_variable("ca_bundle") or os.environ.get("REQUESTS_CA_BUNDLE")
 
 
 def _require_result(root: bytes, response_dict: dict[str, Any], **_: Any) -> None:

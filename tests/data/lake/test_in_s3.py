@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import re
 
 import deltalake
 import pyarrow as pa
@@ -11,6 +12,8 @@ from pyiceberg.io.pyarrow import PyArrowFileIO
 from pyiceberg.table import StaticTable
 
 import drumline as dl
+from drumline.data.lake.delta_store import with_store
+from tests.support import fake_s3
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
@@ -81,3 +84,62 @@ def test_a_tables_log_is_read_with_new_keys_once_the_old_have_expired(s3_store, 
     assert count(aws_role_arn="arn:aws:iam::000000000000:role/reader", aws_endpoint_url_sts=s3_store.url) == 1
     with pytest.raises(dl.InputError, match="ExpiredToken"):
         count(aws_access_key_id="granted-0")
+
+
+ROUND_TRIP = """
+import json, os, subprocess, sys
+import drumline as dl
+
+url, options, variables = sys.argv[1], *map(json.loads, sys.argv[2:])
+dl.connect()
+os.environ |= variables
+for mode in "overwrite", "append":
+    dl.range(2).write_delta(url, mode=mode, storage_options=options)
+assert dl.read_delta(url, storage_options=options).count() == 4
+assert all(subprocess.getoutput(f"echo ${name}") == value for name, value in variables.items())
+"""
+
+
+def round_trip(cluster, url, options, **variables):
+    cluster.run(cluster.write(ROUND_TRIP), url, json.dumps(options), json.dumps(variables))
+
+
+@pytest.mark.parametrize("name", ["line#1", "at=06%3A00/a b?ü"])
+def test_the_log_lies_with_the_files_whatever_their_name(shared_cluster, s3_store, name):
+    round_trip(shared_cluster, f"s3://b/{name}", s3_store.options())
+    assert {re.split("/_delta_log/|/drumline-", key)[0] for key in s3_store.objects} == {name}
+
+
+def test_a_name_that_the_library_would_resolve_is_refused(s3_store):
+    with pytest.raises(dl.PlanError, match="name cannot have"):
+        dl.read_delta("s3://b/a/../t", storage_options=s3_store.options())
+
+
+def test_no_variable_reaches_the_library(shared_cluster, s3_store):
+    with fake_s3.serve() as other:
+        variables = {"AWS_ENDPOINT_URL_S3": other.url, "AWS_SESSION_TOKEN": "of-other-keys"}
+        round_trip(shared_cluster, "s3://b/t", s3_store.options(), **variables)
+    assert not other.requests and not any("x-amz-security-token" in e.headers for e in s3_store.requests)
+
+
+def test_a_commit_has_a_checksum_where_the_store_wants_one(shared_cluster, s3_store):
+    def as_object_lock(request):
+        has_one = any(name.startswith(("content-md5", "x-amz-checksum-")) for name in request.headers)
+        return (400, "InvalidRequest") if request.action == "PUT" and not has_one else None
+
+    s3_store.refuse = as_object_lock
+    round_trip(shared_cluster, "s3://b/t", s3_store.options())
+
+
+def test_the_library_follows_a_bucket_to_its_region(shared_cluster, s3_store):
+    moved = 301, "PermanentRedirect", {"x-amz-bucket-region": "eu-west-1"}
+    s3_store.refuse = lambda request: None if "/eu-west-1/" in request.headers["authorization"] else moved
+    round_trip(shared_cluster, "s3://b/t", s3_store.options(aws_region=None, aws_max_retries=1))
+
+
+def test_the_library_trusts_the_authorities_that_our_client_does(monkeypatch):
+    monkeypatch.setenv("AWS_CA_BUNDLE", "/etc/private.pem")
+    options = {"aws_endpoint_url": "https://127.0.0.1:9", "aws_skip_signature": True}
+    assert (
+        with_store("s3://b/t", options, lambda url, stated: stated)["certificate_path"] == "/etc/private.pem"
+    )

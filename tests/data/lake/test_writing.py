@@ -17,6 +17,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline.data import codes
 from drumline.data.lake.delta_log import Version
 from tests.data.lake.tables import add_deletion_vector, commit
 
@@ -529,3 +530,20 @@ def test_the_log_has_the_bounds_that_deltalake_would_write(tmp_path, settings):
         assert ours[kind] == theirs[kind]
     ours["nullCount"].pop("raw", None)
     assert ours["nullCount"] == theirs["nullCount"]
+
+
+def test_a_table_remembers_the_codes_of_the_rows_that_a_query_reads(tmp_path):
+    def coded(day, *cities):
+        rows = dl.from_polars(
+            pl.DataFrame({"id": [2 * day, 2 * day + 1, 9 - day], "day": day, "city": cities})
+        )
+        return dl.Vocabulary.fit(rows, "city").transform(rows)
+
+    nights = [coded(0, "Oslo", "Oslo", "Bergen"), coded(1, "Oslo", "Bergen", "Bergen")]
+    for rows in nights:
+        rows.write_delta(tmp_path, mode="merge", on="id", partition_by="day")
+    nights[0].limit(1).write_delta(tmp_path, mode="merge", on="id")
+    table, first = dl.read_delta(tmp_path), codes.codes_of(nights[0].plan)
+    assert codes.codes_of(table.filter(day=0).plan) == first
+    assert codes.doubtful(table.plan, first).keys() == {"city"}
+    assert not codes.doubtful(table.filter(day=0).plan, first)

@@ -24,7 +24,7 @@ from drumline.data.files.hive import (
     partition_values,
     repeated_keys,
 )
-from drumline.data.files.listing import Listing, Portion, Survey, cut
+from drumline.data.files.listing import Filters, Listing, Portion, Survey, cut
 from drumline.data.files.named_partitions import last_partitions
 from drumline.data.files.open_writers import OpenWriters
 from drumline.data.files.partition_choice import Window, by_numbers
@@ -32,11 +32,11 @@ from drumline.data.files.ranges import WHOLE_BYTES
 from drumline.data.files.samples import PinCheck, agreeing, spread_over
 from drumline.data.files.written_names import written_by
 from drumline.data.formats.drift import OnlyNulls, folded, says_nothing, spelled_as
-from drumline.data.formats.interface import Format, ReadRequest
+from drumline.data.formats.interface import Format, ReadRequest, constant
 from drumline.data.formats.times import SHORT_YEARS
 from drumline.data.logical.expressions import has_function, tests_of_keys
 from drumline.data.sources.source import FRAME_BYTES, PLAIN_SCAN, ScanOptions, Split, Tally
-from drumline.errors import InputError, PlanError
+from drumline.errors import DataLostError, InputError, PlanError
 from drumline.places.storage import File, Storage
 from drumline.runtime.context import in_worker
 from drumline.s3.client import REQUESTS_AT_ONCE
@@ -44,6 +44,7 @@ from drumline.s3.client import REQUESTS_AT_ONCE
 SAMPLING_THREADS = 5
 SEARCHED_FOOTERS = 1000  # For the type of a column that is null in all sampled files.
 NOTED_FOOTERS = 10  # Are read for what Drumline noted about the rows.
+_SURVEYS = 20
 _SKIPS_UNUSED = ScanOptions(skips_unused=True)
 
 _Found = tuple[dict[str, Any], dict[str, Any]]
@@ -147,6 +148,14 @@ class FileSource:
         more = f" and {len(listing.named) - 1} more" if len(listing.named) > 1 else ""
         self.label = f"{format.operator}({_tail(listing.named[0])}{more})"
         self.stated_options: Mapping[str, Any] = {}  # The reader's keyword arguments, as they were passed.
+
+    @classmethod
+    def of(cls, listing: Listing, format: Format, options: SchemaOptions, refuses_open: bool = False) -> Self:
+        """A sampled file may be replaced before it is opened, and be of a day that no query wants."""
+        for _ in range(_SURVEYS - 1):
+            with suppress(DataLostError):
+                return cls(listing, format, options, refuses_open)
+        return cls(listing, format, options, refuses_open)
 
     @property
     def listing(self) -> Listing:
@@ -339,19 +348,18 @@ class FileSource:
         other.window_keys = [key for key in other.window_keys if key in other.hive]
         return other
 
-    def some_latest_files(self) -> list[File]:
-        """Of the last query's files: one of each write, and in case of other names a few and the newest."""
-        if not (files := self._listing.latest_files()):
-            return self.sampled_files
+    def latest_files(self, filters: Filters) -> tuple[list[File], list[File]]:
+        """Of the last query's files: one of each write, and in case of other names a few and the newest.
+
+        Then those for which none of these speaks, since their names do not tell their write.
+        """
+        if not (files := self._listing.latest_files(filters)):
+            return self.sampled_files if files is None else [], []
         newest = max(files, key=lambda file: file.modified_ns)
         by_write = {written_by(file.path): file for file in files}
         spread = islice(spread_over(files, NOTED_FOOTERS), NOTED_FOOTERS)
-        return list(dict.fromkeys([*spread, newest, *by_write.values()]))
-
-    def other_latest_files(self) -> list[File]:
-        """Those for which none of `some_latest_files` speaks, since their names do not tell their write."""
-        some, files = set(self.some_latest_files()), self._listing.latest_files() or ()
-        return [file for file in files if not written_by(file.path) and file not in some]
+        some = dict.fromkeys([*spread, newest, *by_write.values()])
+        return list(some), [file for file in files if not written_by(file.path) and file not in some]
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         files = self._listing.pinned_files(pinned)
@@ -452,7 +460,7 @@ class FileSource:
             partition = partition_values(folder, self.hive)
             if tests and pl.DataFrame(partition).filter(tests).is_empty():
                 continue
-            constants = [pl.lit(value).first() for value in partition if value.name in used]
+            constants = [constant(value) for value in partition if value.name in used]
             if path and self._path_column:
                 constants.append(pl.lit(path).alias(self._path_column))
             request = ReadRequest(

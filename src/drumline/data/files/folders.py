@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase, translate
+from itertools import product
 from posixpath import basename, splitext
 from typing import Literal
 
@@ -13,6 +14,7 @@ from drumline.data.files import late_copies
 from drumline.data.files.enclosing import Enclosing, LoggedTable, table_with_log, upwards
 from drumline.data.files.hive import partition_of
 from drumline.data.files.late_copies import LateCopies
+from drumline.data.files.lost_partitions import table_of
 from drumline.data.files.partition_choice import Choice
 from drumline.data.files.receipts import RECEIPT, is_within
 from drumline.data.files.s3 import S3Storage, blamed
@@ -22,6 +24,7 @@ from drumline.errors import InputError
 from drumline.places.leftovers import SLIPS_FOLDER, is_doubtful_name, is_left_out, is_leftover, is_partition
 from drumline.places.storage import Contents, DeniedError, File, Storage
 from drumline.s3.client import REQUESTS_AT_ONCE
+from drumline.system.unwatched import names_in
 
 Leftovers = Literal["auto", "skip", "read"]  # What to do with data files under doubtful names.
 
@@ -201,6 +204,20 @@ class FolderSearch:
         self.for_each(self._list_if_allowed, self._slips_folders)
         paths = (path for folder in self._slips_folders for path in self._paths_in(folder))
         return self._slips | set(filter(None, map(slip_at, paths)))
+
+    def is_overtaken(self, files: Iterable[File]) -> bool:
+        """Whether a commit to one of these files' partitioned tables has begun since the search listed it."""
+        folders = {_parent(file.path) for file in files if file.path.endswith(".parquet")} | self.pruned
+        tables = {table_of(each) for each in folders if is_partition(basename(each))} & self._listed.keys()
+        known = {*self.markers, *(file.path for file in self.receipts)}
+        for table, start in product(tables, (MARKER, RECEIPT)):  # A marker goes after its receipt has come.
+            if isinstance(self._storage, S3Storage):
+                names = [basename(file.path) for file in self._storage.list_starting(table, [start]).files]
+            else:
+                names = [name for name in names_in(table) if name.startswith(start)]
+            if not known.issuperset(f"{table}/{name}" for name in names):
+                return True
+        return False
 
     def late_copies(self) -> LateCopies:
         if self._storage.is_local:

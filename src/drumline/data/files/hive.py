@@ -30,14 +30,28 @@ def _texts_of(folder: str) -> Mapping[str, str | None]:
 
 def as_text(key: pl.Series) -> pl.Series:
     """As a folder names it. A cast would drop a time of day's fraction of a second."""
+    if isinstance(key.dtype, pl.Datetime) and key.dtype.time_zone:  # Or the seconds of a zone's old offset.
+        is_odd = (key.dt.base_utc_offset() + key.dt.dst_offset()).dt.total_seconds() % 60 != 0
+        in_utc = key.dt.convert_time_zone("UTC").cast(pl.String)
+        return in_utc.zip_with(is_odd.fill_null(False), key.cast(pl.String))
     return key.dt.to_string("%H:%M:%S%.f") if key.dtype == pl.Time else key.cast(pl.String)
 
 
+def _escaped(text: str) -> str:
+    """Spark takes each escape for one character, so letters outside ASCII stay as they are."""
+    return "".join(e if not e.isascii() and e.isprintable() else quote(e, safe="") for e in text)
+
+
+def respelled(name: str) -> str:
+    """Releases up to 0.8.0 escaped all that is not ASCII."""
+    return folder_name(*next(iter(_texts_of(name).items())))
+
+
 def folder_name(key: str, value: str | None) -> str:
-    text = NULL_FOLDER if value is None else quote(value, safe="")
+    text = NULL_FOLDER if value is None else _escaped(value)
     if value == NULL_FOLDER:
         text = text.replace("_", "%5F")
-    name = f"{quote(key, safe='')}={text}"
+    name = f"{_escaped(key)}={text}"
     if is_leftover(name):  # Readers may take `kind=a.tmp` for unfinished.
         name = name.replace(".", "%2E").replace("~", "%7E")
     return name

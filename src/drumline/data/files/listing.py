@@ -40,6 +40,7 @@ from drumline.s3.client import SCHEME
 from drumline.system.garbage import making_lasting_objects
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
+Filters = Callable[[], Sequence[pl.Expr | None]]  # Of a plan's scans of one source.
 
 _PIN_FORMAT = 1
 _LOOKS = 8
@@ -128,6 +129,7 @@ class Listing:
                 files, roots = self._search(search, is_checked=False)
             except InputError:
                 raise error from None
+            files = [file for file in files if not marked_by(file.path)] or files
         if not searches[-1].pruned:
             return Survey(files, roots)
         if not any(file.size for file in files):
@@ -179,8 +181,11 @@ class Listing:
                 parts = incomplete_writes(file.path for file in files if roots)
                 lost = losses(files) if roots else []
                 complaint = _on_doubtful(doubtful - set(self.named), files)
+                # No slip speaks for other writers' files, so they must be the same in two looks.
+                is_overtaken = searches is None and search.is_overtaken(files)
+                others = {file for file in files if not written_by(file.path)} if is_overtaken else None
                 signs = parts, strays, complaint, lost, unannounced_writes(search)
-                if not (doubts := (any(signs) or not files) and signs):
+                if not (doubts := (any(signs) or is_overtaken or not files) and (signs, others)):
                     return files, roots, lost
                 if doubts == last:
                     late = strays | doubtful
@@ -271,8 +276,8 @@ class Listing:
         """Without files that are known to have no row for the filter. Only a table's log can know."""
         return self
 
-    def latest_files(self) -> list[File] | None:
-        """Those of this process's last pin, and of its pins of other windows."""
+    def latest_files(self, filters: Filters) -> list[File] | None:
+        """Those of this process's last pin, and of its pins of other windows. A log goes by the `filters`."""
         return list(self._known()) or None
 
     def _known(self) -> dict[File, File]:

@@ -34,9 +34,16 @@ def table_of(folder: str) -> str:
 
 
 def losses(
-    files: Collection[str], slips: Collection[Slip], receipts: Iterable[Receipt], empty: Iterable[str] = ()
+    files: Collection[str],
+    slips: Collection[Slip],
+    receipts: Iterable[Receipt],
+    empty: Iterable[str] = (),
+    on_s3: bool = False,
 ) -> set[Loss]:
-    """If `files` were all there are. `empty` has partitions' folders that are known to have none."""
+    """If `files` were all there are. `empty` has partitions' folders that are known to have none.
+
+    A writer's paths lack the scheme, so it says whether they are `on_s3`.
+    """
     folders = set(map(dirname, files))
     present = {each for folder in folders for each in upwards(folder)}
     found = {Loss(slip.partition) for slip in slips if slip.name and slip.partition not in present}
@@ -47,7 +54,7 @@ def losses(
     short = (slip for slip in slips if slip.name and 0 < counts[slip.partition, slip.write] < slip.parts)
     found |= {Loss(slip.partition, is_named=False) for slip in short}
     old_slips = [slip for slip in slips if slip.name is None]
-    found |= _OldWrites(counts, old_slips, receipts).losses(files, folders, set(empty))
+    found |= _OldWrites(counts, old_slips, receipts, on_s3).losses(files, folders, set(empty))
     # What is named inside a partition says all that is known of it.
     return found - {Loss(each) for loss in found for each in upwards(dirname(loss.folder))}
 
@@ -56,8 +63,13 @@ class _OldWrites:
     """Those of 0.7.0 and before, which counted their partitions or files, and named none."""
 
     def __init__(
-        self, counts: Iterable[tuple[str, WriteId | None]], slips: list[Slip], receipts: Iterable[Receipt]
+        self,
+        counts: Iterable[tuple[str, WriteId | None]],
+        slips: list[Slip],
+        receipts: Iterable[Receipt],
+        on_s3: bool,
     ) -> None:
+        self._on_s3 = on_s3
         self._slips, self._newest = slips, {each.folder: each for each in sorted(receipts)}
         self._folders_of = defaultdict[WriteId | None, list[str]](list)
         for folder, write in counts:
@@ -114,4 +126,4 @@ class _OldWrites:
         depth = max((each.count("/") for each in self._folders_of[receipt.write]), default=math.inf)
         later = (each.folder for each in self._newest.values() if each > receipt)
         outer = (each for each in later if is_within(each, receipt.folder) and each.count("/") < depth)
-        return receipt.folder.startswith(SCHEME) and any(outer)
+        return (self._on_s3 or receipt.folder.startswith(SCHEME)) and any(outer)

@@ -15,6 +15,7 @@ from drumline.data.files.hive import (
     key_values,
     partition_of,
     partition_values,
+    respelled,
     typed_texts,
     unclear_date,
 )
@@ -133,7 +134,7 @@ class NamedPartitions:
     def _wanted(self, key: str, dtype: pl.DataType) -> set[str]:
         """The names as a write of that type would spell them."""
         if dtype == self.types.get(key):
-            return set(self.names[key])
+            return {respelled(name) if "%" in name else name for name in self.names[key]}
         return {_spelled(name, key, dtype) for name in self.names[key]} - {""}
 
 

@@ -7,6 +7,7 @@ from posixpath import dirname
 from typing import NamedTuple
 
 STAGING = ".drumline-staging-"
+STOPPED = ".drumline-stopped-"
 MARKER = "unfinished-write-"
 PART = "part-"
 _TAG_DIGITS = 16  # Release 0.5.0 put marks before a tag. Before that, tags were shorter.

@@ -19,6 +19,11 @@ from drumline.data.sources.source import PLAIN_SCAN, ScanOptions, Tally
 from drumline.places.storage import File, Storage
 
 
+def constant(value: pl.Series) -> pl.Expr:
+    """Polars takes two series of one null for the same, whatever their types."""
+    return (pl.lit(None, value.dtype) if value.has_nulls() else pl.lit(value).first()).alias(value.name)
+
+
 @dataclass(frozen=True)
 class ReadRequest:
     """What a format is to make of some portions."""
@@ -52,7 +57,7 @@ class ReadRequest:
         """Fills the nulls of these columns with the folder's values."""
         wanted = {key: self.schema[key] for key in keys if key in self.needed}
         values = partition_values(folder, wanted)
-        return rows.with_columns(cs.by_name(each.name).fill_null(pl.lit(each).first()) for each in values)
+        return rows.with_columns(cs.by_name(each.name).fill_null(constant(each)) for each in values)
 
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""

@@ -2,8 +2,7 @@
 
 import re
 import zlib
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import unquote
@@ -14,16 +13,12 @@ import pyarrow as pa
 
 from drumline.data.files.listing import absolute
 from drumline.data.lake.columns import Column, column_of, types_of
+from drumline.data.lake.delta_store import with_store
 from drumline.data.lake.snapshot import Entry, Snapshot, require, unsupported
 from drumline.errors import InputError
-from drumline.s3.client import SCHEME, S3Client
-from drumline.s3.credentials import AccessKeys
-from drumline.s3.errors import NoAnswerError, kind_of
-from drumline.s3.options import S3Endpoint
 
 T = TypeVar("T")
 
-_ANSWER = re.compile(r"non-2xx status code\D*(\d{3})(?:.*?<Code>(\w+)<)?", re.DOTALL)
 _READER_VERSION = 3
 _FEATURES = {
     "columnMapping",
@@ -57,8 +52,8 @@ class DeltaTable:
         """The library has its own client for S3, so each further try opens the table anew."""
         library, unused = require(self.operator, "deltalake", "delta"), [opened] if opened else []
 
-        def attempt(options: dict[str, str] | None) -> T:
-            return work(unused.pop() if unused else library.DeltaTable(self.location, version, options))
+        def attempt(url: str, options: dict[str, str] | None) -> T:
+            return work(unused.pop() if unused else library.DeltaTable(url, version, options))
 
         return with_store(self.location, self.storage_options, attempt)
 
@@ -105,18 +100,6 @@ def location_of(path: str) -> str:
     return absolute(unquote(path) if path.startswith("file:") else path)
 
 
-def with_store(location: str, options: Mapping[str, Any], work: Callable[[dict[str, str] | None], T]) -> T:
-    """`work` gets the library's options, and in S3 is repeated as any request is."""
-    if not location.startswith(SCHEME):
-        return work(None)
-
-    def attempt(endpoint: S3Endpoint, keys: AccessKeys | None) -> T:
-        with _as_s3_errors():
-            return work(_library_options(endpoint, keys))
-
-    return S3Client(options).repeat(attempt)
-
-
 def _unescaped(key: Any) -> Any:
     """`deltalake` escapes each byte of a binary key twice in its log."""
     if isinstance(key, bytes) and _ESCAPES.fullmatch(key):
@@ -161,33 +144,3 @@ def _bounds(
     if dtype == pl.Datetime:  # The log drops microseconds.
         return low, high.dt.offset_by("1ms")
     return low, high
-
-
-@contextmanager
-def _as_s3_errors() -> Iterator[None]:
-    """The library's errors have the store's answer only in their text."""
-    try:
-        yield
-    except Exception as error:
-        message = re.sub(r"\s*\n\s*\S*↳\S* ", ": ", str(error)).strip()
-        if answer := _ANSWER.search(message):
-            raise kind_of(int(answer[1]), answer[2])(message) from None
-        if "Generic S3 error" in message:
-            raise NoAnswerError(message) from None
-        raise
-
-
-def _library_options(endpoint: S3Endpoint, keys: AccessKeys | None) -> dict[str, str]:
-    options = {
-        "aws_region": endpoint.region or "us-east-1",
-        "aws_endpoint_url": endpoint.url,
-        "aws_allow_http": "true",
-        "aws_conditional_put": "etag",  # Whatever the environment says, a commit never replaces another.
-        "aws_s3_allow_unsafe_rename": "false",
-        "aws_virtual_hosted_style_request": str(endpoint.is_virtual_hosted and not endpoint.url).lower(),
-        "aws_skip_signature": None if keys else "true",
-    }
-    if keys:
-        options |= {"aws_access_key_id": keys.access_key, "aws_secret_access_key": keys.secret_key}
-        options["aws_session_token"] = keys.token
-    return {name.upper(): value for name, value in options.items() if value}

@@ -15,15 +15,15 @@ import pyarrow as pa
 
 from drumline.data.files.enclosing import Enclosing
 from drumline.data.lake.columns import types_of
-from drumline.data.lake.delta import DeltaTable, with_store
+from drumline.data.lake.delta import DeltaTable
 from drumline.data.lake.delta_rows import NewFile, Shape, key_text
 from drumline.data.lake.delta_statistics import stated_by
-from drumline.data.lake.listing import library_errors
+from drumline.data.lake.delta_store import with_store
+from drumline.data.lake.listing import FILES, library_errors
 from drumline.data.lake.snapshot import Entry, Snapshot, require
 from drumline.data.write.output_folder import Folder
 from drumline.errors import InputError, PlanError
 
-FILES = "drumline-"  # It begins the name of each write's folder.
 _WRITER_VERSION = 7
 # The first five only allow a use, which `_RULES` finds.
 _FEATURES = {"invariants", "checkConstraints", "generatedColumns", "identityColumns", "columnMapping"}
@@ -127,11 +127,9 @@ class Version:
         def extend(table: Any) -> None:
             table.create_write_transaction(actions, "append", table.schema(), **once)
 
-        def create(options: dict[str, str] | None) -> None:
+        def create(url: str, options: dict[str, str] | None) -> None:
             schema = self._library.Schema.from_arrow(pl.DataFrame(schema=shape.schema).to_arrow().schema)
-            library.create_table_with_add_actions(
-                self._folder.url, schema, actions, storage_options=options, **once
-            )
+            library.create_table_with_add_actions(url, schema, actions, storage_options=options, **once)
 
         if self.table:
             self.table.use(self.number, extend, self._opened)
@@ -149,7 +147,7 @@ class Version:
         return bool(logged) and not any(each.get("dataChange", True) for each in files if each)
 
     def sync(self, numbers: Iterable[int]) -> None:
-        """The library leaves those commits, and their checkpoints, in the page cache."""
+        """The library syncs a commit, but not its name or its checkpoint."""
         table = self._folder.path
         own = [self.log_file(each, kind) for each in numbers for kind in ("json", "checkpoint.parquet")]
         for path in *own, f"{table}/_delta_log/_last_checkpoint", f"{table}/_delta_log", table:

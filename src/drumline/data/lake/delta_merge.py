@@ -74,11 +74,12 @@ class Merge:
             self._holds |= {(each.path, each.deleted): each.path in paths for each in unknown}
         return [each for each in near if self._holds[each.path, each.deleted]]
 
-    def rewritten(self, version: Version, holders: Sequence[Entry]) -> Plan:
-        """The rows that take those files' place."""
+    def rewritten(self, version: Version, holders: Sequence[Entry]) -> tuple[Plan, Plan]:
+        """The rows that take those files' place, and the rows from which they have their values."""
         if not holders:
-            return self._rows
-        return Concat((Join((_scan(version, holders), self._keys), self._on, self._on, "anti"), self._rows))
+            return self._rows, self._rows
+        kept = Join((old := _scan(version, holders), self._keys), self._on, self._on, "anti")
+        return Concat((kept, self._rows)), Concat((old, self._rows))
 
 
 def _scan(version: Version, entries: Sequence[Entry], path_column: str | None = None) -> Plan:

@@ -15,7 +15,7 @@ from drumline.data.files.hive import NULL_FOLDER, folder_name
 from drumline.data.lake.delta_statistics import STATED_COLUMNS, Stated, statistics
 from drumline.data.operators.batching import rebatched
 from drumline.data.operators.context import Context, Frames
-from drumline.data.operators.parquet import encode
+from drumline.data.operators.parquet import Notes, encode
 from drumline.data.planner import sizes
 from drumline.data.write.destination import Destination
 from drumline.errors import Error, PlanError
@@ -144,6 +144,7 @@ class WriteDelta:
     folder: str  # Relative to the table.
     shape: Shape
     named: Mapping[str, set[Any]]  # No row may lie outside them.
+    notes: Notes
 
     def __call__(self, context: Context, frames: Frames) -> None:
         keys = pl.selectors.by_name(self.shape.keys)
@@ -152,7 +153,7 @@ class WriteDelta:
                 texts = self._partition_of(frame)
                 name = f"{context.task.index:07}-{len(context.parts):06}-{uuid.uuid4().hex[:16]}.parquet"
                 path = "/".join([self.folder, *map(folder_name, texts, texts.values()), name])
-                data = encode(frame := frame.drop(keys))
+                data = encode(frame := frame.drop(keys), notes=self.notes.entries())
                 try:
                     self.files.make_folder(os.path.dirname(f"{self.table}/{path}"))
                     self.files.write(f"{self.table}/{path}", data)

@@ -21,10 +21,11 @@ import polars as pl
 from drumline.data import actions
 from drumline.data.files.hive import partition_values
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
-from drumline.data.lake.delta_log import FILES, Version, check_removable
+from drumline.data.lake.delta_log import Version, check_removable
 from drumline.data.lake.delta_merge import Merge
 from drumline.data.lake.delta_reads import SeenTable
 from drumline.data.lake.delta_rows import NewFile, Shape, WriteDelta, is_among, table_type
+from drumline.data.lake.listing import FILES
 from drumline.data.lake.snapshot import Entry
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan
@@ -35,7 +36,7 @@ from drumline.data.seen import Read, advice
 from drumline.data.stored_plans import StoredPlan, versions_of
 from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
-from drumline.data.write.publish import confirm, with_few_keys
+from drumline.data.write.publish import confirm, notes_for, with_few_keys
 from drumline.data.write.staging import folders_of, for_each
 from drumline.errors import DataLostError, Error, InputError, PlanError, ResumeError
 from drumline.runtime.code.serialization import dumps
@@ -234,7 +235,8 @@ class _Attempt:
         if target.mode != "append":
             self._check_has_seen()
         check_removable(old := self._replaced(self.newest))
-        self._stage(self._merge.rewritten(self.newest, old) if self._merge else plan, shape, prefix)
+        plan, origin = self._merge.rewritten(self.newest, old) if self._merge else (plan, plan)
+        self._stage(plan, origin, shape, prefix)
         self.newest, pause_s = target.version(), 0.05
         while (maker := self.newest.maker_of(call.tag)) is None:
             self._check_may_follow(shape, old)
@@ -294,15 +296,17 @@ class _Attempt:
             f"that change. Nothing was written. {advice(read.step if read else '', is_stored)}"
         )
 
-    def _stage(self, plan: Plan, shape: Shape, prefix: str) -> None:
+    def _stage(self, plan: Plan, origin: Plan, shape: Shape, prefix: str) -> None:
         table, own = self._folder.path, f"{self._call.files}/{self._id}"
         self._files.make_folder(f"{table}/{own}")
         self._files.check_store(f"{table}/{own}/probe", copies=False)
-        sink = WriteDelta(self._files, table, own, shape, self._call.named)
 
         async def work(query: Query) -> list[NewFile]:
             flow = await plan_last_stage(query)
             flow = await with_few_keys(query, flow, shape.keys) if shape.keys else flow
+            sink = WriteDelta(
+                self._files, table, own, shape, self._call.named, await notes_for(query, origin, {})
+            )
             parts = (await query.run("last", flow, sink, "write_delta")).parts
             return [msgspec.msgpack.decode(part.layout, type=NewFile) for part in parts if part.layout]
 

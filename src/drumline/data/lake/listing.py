@@ -1,6 +1,7 @@
 """One snapshot of a table, in the place of a folder's listing."""
 
 import copy
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import compress
@@ -8,7 +9,7 @@ from itertools import compress
 import polars as pl
 
 from drumline.data.files.files import NOTED_FOOTERS, FileSource, SchemaOptions
-from drumline.data.files.listing import Listing, Survey, decode_pins, encode_pins
+from drumline.data.files.listing import Filters, Listing, Survey, decode_pins, encode_pins
 from drumline.data.files.partition_choice import Window
 from drumline.data.lake.format import TableFile, TableFormat
 from drumline.data.lake.pruning import may_pass
@@ -17,6 +18,9 @@ from drumline.data.sources.source import Source
 from drumline.errors import Error, InputError, ResumeError
 from drumline.places.storage import File
 from drumline.system.garbage import making_lasting_objects
+
+FILES = "drumline-"  # It begins the name of each write's folder.
+_OWN_WRITE = re.compile(rf"/{FILES}\d{{10}}-\w+/")
 
 queried: set[tuple[str, str]] = set()  # The ids and states of the tables that this process has scanned.
 
@@ -81,6 +85,16 @@ class TableListing(Listing):
         narrowed = copy.copy(self)
         narrowed._predicate = predicate
         return narrowed
+
+    def latest_files(self, filters: Filters) -> list[File]:
+        """One of each `write_delta`. No other writer's files have our notes."""
+        writes = [_OWN_WRITE.search(entry.path) for entry in self.snapshot.entries]
+        tests = filters() if any(writes) else ()
+        passes = (may_pass(self.snapshot, pl.lit(True) if each is None else each) for each in tests)
+        wanted = (
+            each for kept in passes for each in compress(zip(writes, self.files()[0], strict=True), kept)
+        )
+        return list({write[0]: File(*file) for write, file in wanted if write}.values())
 
     def __copy__(self) -> "TableListing":
         vars(other := object.__new__(TableListing)).update(vars(self))

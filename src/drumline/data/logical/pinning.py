@@ -45,13 +45,18 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
     return Pinned(plan, by_source, fingerprint(plan, list(pins)), originals.get(plan, weakref.ref(plan)))
 
 
+def reads_of(plan: Plan) -> list[Read]:
+    """Its scans, each with the filter that reaches it."""
+    with planning:
+        return [node for node in walk(optimize(plan)) if isinstance(node, Read)]
+
+
 def windows_of(plan: Plan) -> dict[Source, Window]:
     """For each source of which the plan's filters may rule out partitions, those that are left."""
     tables = [each for each in sources_of(plan) if isinstance(each, FileSource) and each.window_keys]
     if not tables or not any(isinstance(node, Filter) for node in walk(plan)):
         return {}
-    with planning:
-        reads = [node for node in walk(optimize(plan)) if isinstance(node, Read)]
+    reads = reads_of(plan)
     found = (
         Window.of(each.window_keys, each.schema, (r.predicate for r in reads if r.source is each))
         for each in tables

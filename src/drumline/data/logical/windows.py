@@ -35,6 +35,7 @@ from drumline.data.logical.trees import (
     tagged,
     to_tree,
 )
+from drumline.data.logical.weights import with_true_type
 from drumline.data.logical.window_functions import Decay, Span, reach_of
 from drumline.data.logical.window_nodes import GroupWindow, OrderedWindow, Totals, Window
 from drumline.errors import PlanError
@@ -112,6 +113,7 @@ class _Lifter:
 
     def lift_all(self, expressions: Sequence[pl.Expr], may_be_one_row: bool = False) -> Sequence[pl.Expr]:
         is_across = [self._looks_across(each) for each in expressions]
+        expressions = [with_true_type(self._operator, each, self._plan.schema) for each in expressions]
         if not any(is_across):
             return expressions
         lifted = []

@@ -63,6 +63,17 @@ def _repetitive_columns(frame: pl.DataFrame) -> list[str]:
 
 
 @dataclass(frozen=True)
+class Notes:
+    """Further entries for each footer."""
+
+    known: Mapping[str, str] | None = None
+    follows_function: bool = False  # Then the rows' codes are known only once they are made.
+
+    def entries(self) -> dict[str, str]:
+        return {**(self.known or {}), **(footer_notes() if self.follows_function else {})}
+
+
+@dataclass(frozen=True)
 class WriteParquet:
     """Each attempt's files have names of their own. The driver publishes one attempt's, from `layout`.
 
@@ -73,9 +84,8 @@ class WriteParquet:
     staging: str
     keep_frames: bool
     partition_by: tuple[str, ...] = ()
-    notes: Mapping[str, str] | None = None  # Further entries for each footer.
+    notes: Notes = Notes()
     may_cut: bool = True  # False for the rows of files that have been cut already.
-    follows_function: bool = False  # Then the rows' codes are known only once they are made.
     named: NamedPartitions | None = None  # No row may lie outside them.
 
     def __call__(self, context: Context, frames: Frames) -> None:
@@ -85,8 +95,7 @@ class WriteParquet:
             frames = flat_map(partial(codec.slices, limit_bytes=LARGEST_FILE_BYTES), frames)
         for folder, frame in (each for whole in frames for each in by_folder(whole, self.partition_by)):
             name = f"{uuid.uuid4().hex}.staged"
-            notes = {**(self.notes or {}), **(footer_notes() if self.follows_function else {})}
-            data = encode(frame, [*self.partition_by, *self._checked_keys(frame)], notes)
+            data = encode(frame, [*self.partition_by, *self._checked_keys(frame)], self.notes.entries())
             try:
                 self.destination.write(f"{self.staging}/{name}", data)
             except OSError as error:

@@ -53,7 +53,7 @@ def _zero_of(dtype: pl.DataType) -> pl.Series:
 
 def _folder_name(key: str, value: str | None) -> str:
     name = folder_name(key, value)
-    if len(name) > MAX_NAME_BYTES:
+    if len(name.encode()) > MAX_NAME_BYTES:
         raise PlanError(
             f"write_parquet: the folder name {name[:40]}... is longer than {MAX_NAME_BYTES} bytes. "
             f"Partition by a shorter form of {key!r}."

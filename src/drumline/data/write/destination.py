@@ -14,7 +14,7 @@ from typing import NamedTuple
 from drumline.data.files.written_names import is_part
 from drumline.data.write.single_copies import check_copies, copy_once
 from drumline.s3.client import MOST_DELETIONS, REQUESTS_AT_ONCE, SCHEME, S3Client
-from drumline.s3.errors import BadKeysError, ExistsError
+from drumline.s3.errors import BadKeysError, BadRequestError, ExistsError
 from drumline.system.durable import make_folder, sync
 from drumline.system.unwatched import names_in, unwatched
 
@@ -68,7 +68,9 @@ class Destination:
         if self.s3:
             found = self.s3.list(parent, False, start)
             return [each.path.removeprefix(SCHEME) for each in found if not isinstance(each, str)]
-        return [f"{parent}/{name}" for name in names_in(parent) if name.startswith(start)]
+        with contextlib.suppress(FileNotFoundError):
+            return [f"{parent}/{name}" for name in names_in(parent) if name.startswith(start)]
+        return []
 
     def folders_in(self, parent: str) -> list[str]:
         """Their names. It is for a folder above the table, so it counts as no function's listing."""
@@ -207,7 +209,7 @@ class Destination:
             yield
         except FileNotFoundError:
             pass
-        except BadKeysError:  # To a user who may list only a prefix, S3 does not admit that a key is missing.
+        except (BadKeysError, BadRequestError):  # Not every store, or to every user, admits a missing key.
             if any(entry.path == path for entry in self.entries(os.path.dirname(path))):
                 raise
 

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import polars as pl
@@ -11,10 +11,11 @@ import xxhash
 
 from drumline.data.files.enclosing import Enclosing, table_with_log, upwards
 from drumline.data.files.hive import partition_of, partition_schema, same_partitions, unclear_date
+from drumline.data.files.lost_partitions import Loss
 from drumline.data.files.named_partitions import NamedPartitions, example_of
 from drumline.data.files.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
-from drumline.data.files.slips import slip_at
-from drumline.data.files.written_names import STAGING, marked_by, written_by
+from drumline.data.files.slips import SLIP, Slip, slip_at, slips_for
+from drumline.data.files.written_names import STAGING, STOPPED, WriteId, marked_by, written_by
 from drumline.data.write.destination import Destination, Entry
 from drumline.data.write.staging import (
     CLOSING,
@@ -184,6 +185,29 @@ class Folder:
                 )
         return old
 
+    def slips_of_empty(self, gone: Collection[str] = ()) -> Iterator[Slip]:
+        """Those that name this folder or a partition around it, if that has no files but the `gone`."""
+        for own in slips_for(self.path, WriteId("", 0), 0):
+            with contextlib.suppress(PermissionError, BadKeysError):
+                if self._has_rows(own.partition, gone):
+                    return
+                slips = filter(None, map(slip_at, self.destination.paths_starting(own.folder, SLIP)))
+                yield from (each for each in slips if each.name and each.partition == own.partition)
+
+    def _has_rows(self, folder: str, gone: Collection[str]) -> bool:
+        entries = (each for each in self.destination.entries(folder) if each.path not in gone)
+        read = (e for e in entries if is_partition(name := os.path.basename(e.path)) or not is_leftover(name))
+        return any(not each.is_folder or self._has_rows(each.path, gone) for each in read)
+
+    def refuse_if_inside_a_loss(self) -> None:
+        """The slips within a deleted partition went with it, so new rows there would pass for all of it."""
+        if not self.files_that_are_read():
+            for slip in self.slips_of_empty():
+                inner = map(slip_at, self.destination.paths_starting(slip.partition, SLIP))
+                if (self.named or slip.partition != self.path) and not any(inner):
+                    loss = Loss(self.url.removesuffix(self.path) + slip.partition)
+                    raise PlanError(f"write_parquet: nothing was written to {self.name}. {loss.complaint}")
+
     def _how_to_replace(self, old: list[Entry]) -> str:
         keys = self.partition_by or next(filter(None, map(self._keys_of, old)), ())
         if not keys:
@@ -322,7 +346,7 @@ class Folder:
 
 
 def _is_record(entry: Entry) -> bool:
-    return bool(receipt_at(entry.path) or slip_at(entry.path))
+    return bool(receipt_at(entry.path) or slip_at(entry.path) or f"/{STOPPED}" in entry.path)
 
 
 def _parquet_files(entries: Iterable[Entry]) -> list[Entry]:

@@ -23,8 +23,9 @@ from drumline.data.files.receipts import NAMED, WHOLE, Receipt
 from drumline.data.files.written_names import STAGING, WriteId
 from drumline.data.logical.fingerprint import calls_functions
 from drumline.data.logical.nested_splits import footer_notes
+from drumline.data.logical.plan import Plan
 from drumline.data.operators.codec import codec_of
-from drumline.data.operators.parquet import MoveStaged, ReadStaged, WriteParquet, encode
+from drumline.data.operators.parquet import MoveStaged, Notes, ReadStaged, WriteParquet, encode
 from drumline.data.operators.partitions import count_keys, folder_for_no_rows
 from drumline.data.operators.work import Part
 from drumline.data.planner.flow import Branch, Flow, Input, schema_of
@@ -62,10 +63,18 @@ _PROGRAMS_MOVES_A_SECOND = 100  # If the executors take longer than that, the pr
 Note = Callable[[str], None]  # It hears "committing", and then "stopped" if the write surely was not made.
 
 
+class StoppedError(Error):
+    """The write was not made, and never will be."""
+
+
 def prepare(session: Session, folder: Folder, overwrite: bool = True) -> None:
     """Bring the commits that others have begun to an end, and note what the folder then holds."""
     with folder.naming_errors():
-        rivals = folder.rivals(stagings := folder.stagings())
+        stagings, claim = folder.stagings(), Claim.of(folder)
+        # One for other partitions may only be waiting for a leader. This write will wait for its turn.
+        rivals = folder.rivals(
+            [e for e in stagings if not (claim and e.table == folder.path and claim.spares(e))]
+        )
         session.run(confirm(session))
         if rivals and not overwrite:
             folder.look()
@@ -77,14 +86,14 @@ def prepare(session: Session, folder: Folder, overwrite: bool = True) -> None:
 
 
 async def write_parquet(
-    query: Query, folder: Folder, id: WriteId, overwrite: bool, note: Note = lambda kind: None
+    query: Query, folder: Folder, id: WriteId, overwrite: bool, note: Note | None = None
 ) -> None:
     """The folder has been prepared."""
     session, loop = query.engine.session, asyncio.get_running_loop()
     # One thread, so that the cleanup comes after any step that a cancellation has left running.
     in_turn = partial(loop.run_in_executor, ThreadPoolExecutor(1))
     with folder.naming_errors():
-        write = await in_turn(Write, folder, id, overwrite)
+        write = await in_turn(partial(Write, folder, id, overwrite, is_logged=bool(note)))
         try:
             await in_turn(write.begin)
             try:
@@ -138,14 +147,20 @@ async def _stage(query: Query, folder: Folder, staging: Staging) -> tuple[list[s
     flow = await plan_last_stage(query)
     if keys := folder.partition_by:
         flow = await with_few_keys(query, flow, keys)
-    notes = footer_notes(plan := query.pinned.plan) | await asyncio.to_thread(codes.footer_notes, plan)
-    sink = WriteParquet(staging.files, staging.path, flow.keep_frames and not keys, keys, notes)
-    sink = replace(sink, named=folder.named, follows_function=await asyncio.to_thread(calls_functions, plan))
-    query.vocabularies.notes = cache(partial(codes.footer_notes, plan))
+    notes = await notes_for(query, query.pinned.plan, footer_notes(query.pinned.plan))
+    keeps_frames = flow.keep_frames and not keys
+    sink = WriteParquet(staging.files, staging.path, keeps_frames, keys, notes, named=folder.named)
     stage = await query.run("last", flow, sink, "write_parquet")
     schema = schema_of(stage)
     names = await _with_one_schema(query, sink, [part for part in stage.parts if part.rows], schema)
     return names, schema or query.pinned.plan.schema
+
+
+async def notes_for(query: Query, plan: Plan, known: dict[str, str]) -> Notes:
+    """What a file's values do not say of themselves."""
+    known = known | await asyncio.to_thread(codes.footer_notes, plan)
+    query.vocabularies.notes = cache(partial(codes.footer_notes, plan))
+    return Notes(known, await asyncio.to_thread(calls_functions, plan))
 
 
 async def _with_one_schema(
@@ -179,15 +194,20 @@ async def with_few_keys(query: Query, flow: Flow, keys: tuple[str, ...]) -> Flow
 class Write:
     """One attempt at a write. Its steps block, and come in the order in which they stand here."""
 
-    def __init__(self, folder: Folder, id: WriteId, overwrite: bool, is_drop: bool = False) -> None:
+    def __init__(
+        self, folder: Folder, id: WriteId, overwrite: bool, is_drop: bool = False, is_logged: bool = False
+    ) -> None:
+        self._is_logged = is_logged
+        if not is_drop:
+            folder.refuse_if_inside_a_loss()
         self._folder, self._files, self._id, self._is_drop = folder, folder.destination, id, is_drop
         self.staging = Staging(self._files, f"{folder.path}/{id.staging}")
         self._choose_old_files(overwrite)
-        self._claim = Claim(dict(folder.named.names)) if folder.named else Claim({}) if is_drop else None
+        self._claim = Claim.of(folder) or (Claim({}) if is_drop else None)
         self._abandoned = STAGING if overwrite else f"{STAGING}{id.tag}-"
         self._stagings: list[Staging] = []
         self._rivals: list[Staging] = []
-        self._is_in_doubt = False
+        self._is_in_doubt = self._is_stopped = False
         is_local_partition = not self._files.s3 and is_partition(os.path.basename(folder.path))
         self._is_new_partition = is_local_partition and not os.path.exists(folder.path)
 
@@ -229,7 +249,7 @@ class Write:
         paths = [f"{self.staging.path}/{name}" for name in markers]
         for_each(self._files.write, paths, map(self.staging.marker_text, folders))
         self._files.write(f"{self.staging.path}/{STAGED_RECEIPT}", b"")
-        self.staging.announce()
+        self.staging.announce(self._is_logged)
         if missing := {OPEN, *parts} - (sizes := self.staging.sizes()).keys():
             raise Error(
                 f"write_parquet: {len(missing)} of the files that the nodes wrote to {self.staging.path} are "
@@ -278,13 +298,17 @@ class Write:
         if OPEN not in self.staging.names():
             raise self._stopped() from None
 
-    def commit(self, spread: Callable[[Moves], None] | None = None, note: Note = lambda kind: None) -> None:
+    def commit(self, spread: Callable[[Moves], None] | None = None, note: Note | None = None) -> None:
+        note = note or (lambda kind: None)
         if self._rivals:
             self.check_not_stopped()
         self._folder.settle(self._rivals)
         self._folder.check_unchanged()
         targets = [f"{self._folder.path}/{name}" for name in self._plan.parts.values()]
         for_each(self._files.make_folder, folders_of(targets))
+        if self._is_drop:  # Before the rows, or a reader of the outer table would miss this partition.
+            gone = {f"{self._folder.path}/{name}" for name in self._old}
+            for_each(self._files.delete, [each.path for each in self._folder.slips_of_empty(gone)])
         note("committing")
         self._is_in_doubt = True
         if (is_made := self.staging.commit(self._plan, spread)) is None:
@@ -312,9 +336,12 @@ class Write:
             if self._is_new_partition:
                 with contextlib.suppress(OSError):
                     os.rmdir(self._folder.path)
+        if self._is_logged and self._is_stopped:
+            self._files.delete(self.staging.proof_of_stop)
 
     def _stopped(self) -> Error:
-        return Error(
+        self._is_stopped = True
+        return StoppedError(
             f"write_parquet: another write to {self._folder.name} has taken the place of this one, or its "
             "staged files were deleted. Its rows are not in the folder."
         )

@@ -1,7 +1,7 @@
 """Which slips a write takes out of its folder, and which it puts in."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from posixpath import dirname
 
 from drumline.data.files.lost_partitions import losses
@@ -17,7 +17,7 @@ def slip_changes(
     """The paths of both. `parts` has the count of the write's files in each of their folders."""
     before = {entry.path: slip for entry in folder.slips if (slip := slip_at(entry.path))}
     wanted = {slip for each, count in parts.items() for slip in slips_for(each, write, count, folder.path)}
-    kept = set[Slip]() if is_whole else _kept(folder, write, set(before.values()))
+    kept = set[Slip]() if is_whole else _kept(folder, write, set(before.values()), parts)
     # A partition that has only others inside needs one slip, however many writes have filled it.
     after = {slip.path for slip in wanted | kept if slip.parts or not slip.name}
     outer = {slip.partition: slip for slip in [*sorted(wanted), *kept] if slip.name and not slip.parts}
@@ -26,11 +26,12 @@ def slip_changes(
     return sorted(before.keys() - after), sorted(after - before.keys())
 
 
-def _kept(folder: Folder, write: WriteId, before: set[Slip]) -> set[Slip]:
+def _kept(folder: Folder, write: WriteId, before: set[Slip], filled: Collection[str]) -> set[Slip]:
     """For the partitions that stay, also where older releases or a change by hand have left them none."""
     table, files = folder.path, folder.files_that_are_read()
     receipts = [each for each in folder.receipts if is_within(each.folder, table)]
-    lost = losses(files, before, receipts, folder.empty_partitions()) if folder.named else set()
+    on_s3 = bool(folder.destination.s3)
+    lost = losses(files, before, receipts, folder.empty_partitions(), on_s3) if folder.named else set()
     counts = Counter((dirname(path), own) for path in files if (own := written_by(path)))
     noted = {(slip.partition, slip.write): slip for slip in before if slip.name}
     wanted = {
@@ -49,5 +50,8 @@ def _kept(folder: Folder, write: WriteId, before: set[Slip]) -> set[Slip]:
     outer = {slip.partition: slip for slip in before if slip.name and not slip.parts}
     kept = {slip if slip.parts else outer.get(slip.partition, slip._replace(write=write)) for slip in kept}
     unknown = {loss.folder for loss in lost if not loss.is_named and is_within(loss.folder, table)}
-    unknown -= folder.within_named(unknown) | {each for each, _ in wanted}
+    unknown -= {each for each, _ in wanted}
+    # One new hour must not pass for all of a day that is gone.
+    unknown |= {e.folder for e in lost if e.is_named and any(is_within(each, e.folder) for each in filled)}
+    unknown -= folder.within_named(unknown)
     return kept | {Slip(each, write, 0, name="") for each in unknown}

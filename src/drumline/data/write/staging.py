@@ -21,7 +21,7 @@ from msgspec import Struct
 
 from drumline.data.files.receipts import receipt_at
 from drumline.data.files.slips import SLIP, slip_at, slips_for
-from drumline.data.files.written_names import STAGING, WriteId, is_part, marked_by, written_by
+from drumline.data.files.written_names import STAGING, STOPPED, WriteId, is_part, marked_by, written_by
 from drumline.data.write.destination import Destination, Entry, NotStoredError
 from drumline.data.write.single_copies import abort_copy, is_note
 from drumline.places.storage import absolute_path
@@ -124,8 +124,13 @@ class Staging:
         way_up = "../" * len(folder.split("/")) if folder else ""
         return f"{_WARNING}{way_up}{os.path.basename(self.path)}".encode()
 
-    def announce(self) -> None:
-        self.files.write(self._path_of(CLOSING), b"")
+    def announce(self, wants_proof: bool = False) -> None:
+        self.files.write(self._path_of(CLOSING), b"logged" * wants_proof)
+
+    @property
+    def proof_of_stop(self) -> str:
+        """An empty file for a write whose job must learn later that it was not made."""
+        return f"{self.table}/{STOPPED}{os.path.basename(self.path).removeprefix(STAGING)}"
 
     def commit(self, plan: CommitPlan, spread: Callable[[Moves], None] | None = None) -> bool | None:
         """Whether the plan was carried out, by this process or another. None if nothing shows that.
@@ -194,8 +199,12 @@ class Staging:
         if OPEN in (names := self.names()):
             is_decided = VERDICT in names
             self._carry_out(self.files.read(self._path_of(VERDICT)) if is_decided else self._decide(_REFUSAL))
-            if self.is_uncommitted() and CLOSING in self.names():
+            if self.is_uncommitted() and CLOSING in (sizes := self.sizes()):
                 self._unmark()
+                if sizes[CLOSING]:
+                    with contextlib.suppress(OSError):  # The folder may be what fills the disk.
+                        self.files.write(self.proof_of_stop, b"")
+                        self.files.sync(self.table)
         elif not has_files:  # It may be about to open.
             return self.files.delete_empty_folders(self.path)
         self.remove()

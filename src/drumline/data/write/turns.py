@@ -23,6 +23,10 @@ class Claim(msgspec.Struct):
     names: dict[str, tuple[str, ...]]  # As in `NamedPartitions`. Without keys it changes no rows.
     began: float = msgspec.field(default_factory=time.time)
 
+    @classmethod
+    def of(cls, folder: Folder) -> "Claim | None":
+        return cls(dict(folder.named.names)) if folder.named else None
+
     def spares(self, other: Staging) -> bool:
         """Whether that write may still be running, and is for other partitions."""
         try:

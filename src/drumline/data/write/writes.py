@@ -7,7 +7,7 @@ import pickle
 import secrets
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import accumulate
 from typing import Any, NamedTuple
 
@@ -23,6 +23,8 @@ from drumline.data.stored_plans import StoredPlan, listings_of, versions_of
 from drumline.data.write import publish
 from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
+from drumline.data.write.staging import Staging
+from drumline.data.write.turns import Claim
 from drumline.errors import Error, InputError, ResumeError
 from drumline.runtime.code.serialization import dumps
 from drumline.runtime.replay import effects
@@ -31,6 +33,9 @@ from drumline.runtime.replay.job_log import job_log
 from drumline.runtime.session.connecting import current_session
 from drumline.runtime.session.session import Session
 from drumline.runtime.tasks.places import GangPlace
+
+_BEGINNINGS = 3  # Of a write that stalls in its turn, and is stopped for another partition's sake.
+_AGAIN = 1_000_000  # Is added to its attempt, so that no name is used twice.
 
 _written: set[str] = set()  # The tags of this process's writes.
 
@@ -163,9 +168,14 @@ def settle(deed: Deed) -> bool | None:
     if any(each.write.tag == deed.fields["tag"] for each in folder.receipts):
         deed.add("written")
         return True
-    for staging in doubts & uncommitted:
-        deed.add("stopped", staging=staging)
-    return None if doubts - uncommitted else False
+    with folder.naming_errors():
+        for staging in sorted(doubts):
+            proof = Staging(folder.destination, f"{folder.path}/{staging}").proof_of_stop
+            if staging in uncommitted or folder.destination.is_file(proof):
+                deed.add("stopped", staging=staging)
+                folder.destination.delete(proof)
+                doubts.remove(staging)
+    return None if doubts else False
 
 
 def _write(
@@ -186,11 +196,28 @@ def _write(
     _written.add(id.tag)
 
     def note(kind: str) -> None:
-        if deed.entry:  # A later process looks for the receipt there.
-            deed.add(kind, dumps(target._replace(name=folder.url), "storage_options"), staging=id.staging)
+        """A later process looks for the receipt there."""
+        deed.add(kind, dumps(target._replace(name=folder.url), "storage_options"), staging=id.staging)
 
-    run_query(session, pinned, lambda q: publish.write_parquet(q, folder, id, target.overwrite, note), prefix)
+    with folder.naming_errors():
+        replaced = folder.version(target.overwrite) if target.named else ""
+    for left in reversed(range(_BEGINNINGS)):
+        write = partial(publish.write_parquet, folder=folder, id=id, overwrite=target.overwrite)
+        try:
+            run_query(session, pinned, partial(write, note=note if deed.entry else None), prefix)
+            break
+        except publish.StoppedError:
+            if not (left and target.named and _is_undisputed(folder := target.prepared(session), replaced)):
+                raise
+        id, prefix = id._replace(attempt=id.attempt + _AGAIN), prefix and f"{prefix}again-"
     deed.add("written")
+
+
+def _is_undisputed(folder: Folder, replaced: str) -> bool:
+    """Whether the write that has stopped this one was for other partitions."""
+    with folder.naming_errors():
+        claim = Claim.of(folder)
+        return folder.version(True) == replaced and all(claim and claim.spares(e) for e in folder.others)
 
 
 def _unread(pinned: Pinned, folder: Folder) -> Iterator[str]:

@@ -1,5 +1,6 @@
 """Leaves out the row groups whose least and greatest values show that no row passes a filter."""
 
+import json
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -103,6 +104,8 @@ def comparisons(test: pl.Expr) -> Iterator[tuple[str, str, Tree]]:
 
 def _is_literal(node: Tree) -> bool:
     match node:
+        case _ if '{"Enum":' in json.dumps(node):  # Its order is not that of a text's bounds.
+            return False
         case {"Cast": {"expr": inner}}:
             return _is_literal(inner)
         case {"Literal": {"Dyn": value} | {"Scalar": value}}:
