@@ -10,6 +10,7 @@ import pytest
 from polars.testing import assert_frame_equal
 
 import drumline as dl
+from drumline.data.operators import rolling
 from drumline.data.planner import sizes
 from tests.data.generated_windows import (
     asof_pair,
@@ -315,3 +316,51 @@ def test_a_weighted_window_keeps_its_fractions(connected, monkeypatch, dtype, na
         expected = query(frame.cast({"n": pl.Float32 if dtype == pl.Float32 else pl.Float64}))
         found = query(dl.from_polars(frame).repartition(5)).collect()
         assert_frame_equal(found["a", "b"], expected["a", "b"], abs_tol=1e-4)
+
+
+GREEDY = [
+    pl.corr("x", "hours"),
+    (x - x.mean()).abs().mean(),
+    x.filter(n > 0).sum(),
+    x.diff().max(),
+    pl.col("s"),
+]
+
+
+@pytest.mark.parametrize("keys", [None, "k"])
+@pytest.mark.parametrize(
+    "window", [{"period": "40h"}, {"period": "3h", "offset": "2h", "closed": "none"}], ids=str
+)
+def test_windows_that_polars_would_copy_are_taken_a_few_at_a_time(connected, monkeypatch, keys, window):
+    frame = (
+        table(random.Random(3), 300)
+        .with_columns(pl.col("k").cast(pl.String))
+        .sort("when", maintain_order=True)
+    )
+    calls = {f"a{at}": each.rolling("when", **window) for at, each in enumerate(GREEDY)}
+    assert all(rolling.copies_windows(each.alias("a")) for each in calls.values())
+    assert not rolling.copies_windows(((x * n).sum() / pl.len()).rolling("when", **window).alias("a"))
+    expected = frame.select(**{name: e.over(keys) if keys else e for name, e in calls.items()})
+    rows = dl.from_polars(frame).select(**{name: e.over(keys) if keys else e for name, e in calls.items()})
+    assert_frame_equal(rows.collect(), expected, abs_tol=1e-6)
+    monkeypatch.setattr(sizes, "BLOCK_BYTES", 900)
+    frame = frame.with_row_index("place").sort(keys or "place", "place")
+    found = frame.select("place").hstack(
+        [rolling.in_slices(frame, [keys] if keys else [], e.alias(name)) for name, e in calls.items()]
+    )
+    assert_frame_equal(found.sort("place").drop("place"), expected, abs_tol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("first", "step", "period"),
+    [(datetime(2013, 11, 3, 5, 30), "1m", "1d"), (datetime(2027, 1, 28), "3h", "1mo")],
+)
+def test_a_window_that_looks_ahead_does_not_depend_on_the_cuts(connected, monkeypatch, first, step, period):
+    times = pl.datetime_range(first, first + timedelta(days=40), step, time_zone="UTC", eager=True)
+    frame = pl.concat([times[:90], times[1440:1620] if period == "1d" else times[90:]]).to_frame("at")
+    frame = frame.select(pl.col("at").dt.convert_time_zone("America/New_York"))
+    cut_small(monkeypatch, 100)
+    found = dl.from_polars(frame).repartition(27).rolling("at", period=period, offset="0d").len()
+    ends = frame["at"].dt.offset_by(period).cum_max()  # As Polars has them on one thread.
+    expected = frame["at"].search_sorted(ends, "right") - pl.int_range(1, len(frame) + 1, eager=True)
+    assert found.collect()["len"].to_list() == expected.to_list()

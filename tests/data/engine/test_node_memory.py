@@ -67,3 +67,9 @@ def test_more_ranks_than_a_slot_and_its_store_can_hold_are_refused():
 def test_a_block_that_the_store_has_no_room_for_is_refused():
     with pytest.raises(dl.OutOfSpaceError, match=r"get a block whole.*repartition\(n\)"):
         dl.range(25_000_000, blocks=1).map_batches(lambda frame: frame.head(1)).collect()
+
+
+def test_a_rolling_correlation_keeps_to_the_bound(one_slot):
+    rows = dl.range(40_000).with_columns(a=pl.col("id") % 13 / 1, b=pl.col("id") % 7 / 1)
+    found = check_bound(one_slot, rows.rolling("id", period="720i").agg(pl.corr("a", "b")).collect)
+    assert found["a"].tail(1000).abs().max() < 0.1

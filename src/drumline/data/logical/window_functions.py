@@ -62,7 +62,9 @@ def reach_of(node: Tree) -> tuple[Reach, list[Tree]] | None:
             least, most = sorted(
                 each * (-1) ** offset["negative"] for each in (_shortest(offset), _longest(offset))
             )
-            return Span(max(-least, 0), max(most + _longest(period), 0)), [time]
+            # Polars never moves a bound back, so an earlier row's counts where the calendar does that.
+            steps = (4 * 24 if e["months"] else 2 * bool(e["weeks"] or e["days"]) for e in (period, offset))
+            return Span(max(-least, max(steps) * _HOUR_NS), max(most + _longest(period), 0)), [time]
         case _:
             return None
     match function:

@@ -21,6 +21,7 @@ from drumline.data.operators.context import Context, Frames, Reader
 from drumline.data.operators.exchange import BucketRange, Routed, Shuffled
 from drumline.data.operators.hot_keys import HotKey
 from drumline.data.operators.keys import hash_keys
+from drumline.data.operators.rolling import copies_windows, in_slices
 from drumline.data.operators.sorting import merge_all
 from drumline.data.operators.steps import collect
 
@@ -78,12 +79,16 @@ def stable_order(key: pl.Series, descending: bool = False, nulls_last: bool = Fa
 def evaluate(frame: pl.DataFrame, keys: Names, expressions: Sequence[pl.Expr]) -> pl.DataFrame:
     """Each expression may read the earlier ones."""
     is_one_key = not keys or frame[list(keys)][[0, -1]].n_unique() == 1
-    rows = frame.rechunk().lazy()
+    rows, runs = frame.rechunk().lazy(), [] if is_one_key else [_RUN]
     if not is_one_key:  # Polars then takes each group as a slice.
         key = pl.struct(keys) if len(keys) > 1 else pl.col(keys)
         rows = rows.with_columns(key.rle_id().set_sorted().alias(_RUN))
     for expression in expressions:
-        rows = rows.with_columns(over(expression, () if is_one_key else [_RUN]))
+        if copies_windows(expression):
+            frame = collect(rows)
+            rows = frame.with_columns(in_slices(frame, runs, expression)).lazy()
+        else:
+            rows = rows.with_columns(over(expression, runs))
     return collect(rows.drop(_RUN, strict=False))
 
 

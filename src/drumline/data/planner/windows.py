@@ -42,6 +42,7 @@ from drumline.data.operators.context import Context, Frames, Step
 from drumline.data.operators.decays import DecayingMean
 from drumline.data.operators.exchange import ByHash, Shuffled
 from drumline.data.operators.long_windows import LongCall, LongWindows
+from drumline.data.operators.rolling import copies_windows
 from drumline.data.planner import sizes, sorts
 from drumline.data.planner.flow import Branch, Flow, Input, StoredBlocks
 from drumline.data.planner.joins import keeps_all_rows
@@ -111,7 +112,10 @@ class WindowPlanner:
             return await self._join_asof(node, *inputs)
         stored = await self.planner.store("input 0", flow)
         node.output_schema(_schema(stored))  # Checks what had to wait for a function's columns.
-        if self.planner.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2):
+        is_greedy = (
+            isinstance(node, OrderedWindow) and stored.rows and any(map(copies_windows, node.expressions))
+        )
+        if self.planner.choose("in one task", stored.size <= sizes.BLOCK_BYTES // 2 and not is_greedy):
             assert isinstance(node, Window | Totals)
             alone = cut_loose(node)
             object.__setattr__(alone, "expressions", self._checked(node.expressions, _schema(stored)))
