@@ -21,8 +21,13 @@ that the write replaces. A compaction between the read and the write does not co
 a copy has the same id. Rows whose plan reads the table also conflict with the job's own later commits, as in 0.8.0: there it
 is certain that they would undo them.
 
-**Costs.** Each `read_delta`, `dl.kept` and `keep` makes a round trip to the controller. `read_delta(version=)` also opens the
+`write_parquet` had the same hole. Its version is the number of the table's newest receipt, which each query notes. A plan that
+reads the old files lists them anew, and is judged by that list alone.
+
+**Costs.** Each query of a Parquet folder, `read_delta`, `dl.kept` and `keep` makes a round trip to the controller. `read_delta(version=)` also opens the
 newest version. A job that reads a table only to count it, and later overwrites it, is refused once if another job has changed
 those rows in between.
 
 **What is left.** A job that writes, reads again, and then writes rows from its first read is believed to have seen the table.
+A Parquet table shows only the last 32 of Drumline's writes through its own folder. Noting each file that was read would show
+all, but the job's log would grow with its input.

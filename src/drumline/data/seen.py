@@ -4,6 +4,7 @@ No plan shows rows that went through `collect`, a task or an earlier step, so th
 stand until the job has written or been refused there, and has then read again. See journal/seen-versions.md.
 """
 
+import os
 from typing import Any, NamedTuple
 
 from drumline.runtime.replay import effects, facts
@@ -46,6 +47,11 @@ class Seen(NamedTuple):
         """The versions that the job has made, which outlast a `--redo`."""
         noted = (fact.value for fact in facts.find(self.kind, self.key, with_redone=True))
         return [version for deed, version in noted if deed == _WROTE]
+
+
+def parquet_table(folder: str) -> Seen:
+    """Its versions are its receipts' numbers, and those that the job has made are their writes' tags."""
+    return Seen("parquet", os.path.realpath(folder) if folder.startswith("/") else folder)
 
 
 def advice(step: str, is_stored: bool) -> str:

@@ -52,4 +52,5 @@ def drop_partitions(
             raise PlanError(
                 f"drop_partitions: {folder.name} has the keys {sorted(keys)}, not {min(unknown)!r}."
             )
-    publish.drop_partitions(session, folder, secrets.token_hex(8))
+    folder.note_own(tag := secrets.token_hex(8))
+    publish.drop_partitions(session, folder, tag)

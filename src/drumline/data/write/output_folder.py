@@ -11,11 +11,12 @@ import xxhash
 
 from drumline.data.files.enclosing import Enclosing, table_with_log, upwards
 from drumline.data.files.hive import partition_of, partition_schema, same_partitions, unclear_date
-from drumline.data.files.lost_partitions import Loss
+from drumline.data.files.lost_partitions import Loss, table_of
 from drumline.data.files.named_partitions import NamedPartitions, example_of
 from drumline.data.files.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
 from drumline.data.files.slips import SLIP, Slip, slip_at, slips_for
 from drumline.data.files.written_names import STAGING, STOPPED, WriteId, marked_by, written_by
+from drumline.data.seen import Seen, advice, parquet_table
 from drumline.data.write.destination import Destination, Entry
 from drumline.data.write.staging import (
     CLOSING,
@@ -109,6 +110,29 @@ class Folder:
         own = self.within_named(folders) if self.named else set()
         self.before = [entry for entry in self.before if os.path.dirname(entry.path) not in own]
         self.before += [entry for entry in first if os.path.dirname(entry.path) in own]
+
+    @property
+    def seen(self) -> Seen:
+        return parquet_table(table_of(self.url))
+
+    def note_own(self, tag: str) -> None:
+        if self.seen.reads():
+            self.seen.wrote(tag)
+
+    def check_has_seen(self, is_stored: bool) -> None:
+        """Refuses to undo what another job has committed through the table's folder since this one's read."""
+        if not (reads := self.seen.reads()):
+            return
+        read, own, table = min(reads), self.seen.own(), table_of(self.path)
+        later = {e.write for e in self.receipts if e.folder == table and e.number > read.version}
+        if (unseen := {each for each in later if each.tag not in own}) and (self.named or self.path != table):
+            unseen &= {written_by(entry.path) for entry in self.replaced(True)}
+        if unseen:
+            self.seen.refused()
+            raise Error(
+                f"write_parquet: {self.name} has changed since this job read it, and the write would undo "
+                f"that change. Nothing was written. {advice(read.step, is_stored)}"
+            )
 
     def has_receipt(self) -> bool:
         return any(each.folder == self.path for each in self.receipts)

@@ -11,6 +11,7 @@ from functools import cache, partial
 from itertools import accumulate
 from typing import Any, NamedTuple
 
+from drumline.data.files.files import FileSource
 from drumline.data.files.fixed_files import FixedFiles
 from drumline.data.files.named_partitions import NamedPartitions
 from drumline.data.files.written_names import WriteId, tag_in
@@ -64,7 +65,7 @@ def write(session: Session, plan: Plan, target: Target) -> None:
     if place := effects.begin_write():
         return _write_for_gang(session, plan, target, place)
     folder, id = target.prepared(session), WriteId(secrets.token_hex(8), session.caller.attempt)
-    pinned = pin(plan)
+    _check_has_seen(pinned := pin(plan), folder, target, is_stored=False)
     _write(session, pinned, folder, id, target, Deed.begin(what=f"the write to {target.name}", tag=id.tag))
 
 
@@ -104,6 +105,7 @@ class WriteCall:
         with folder.naming_errors():
             version = folder.version(target.overwrite)
         inputs, lasting = {"data": StoredPlan(plan)}, target._replace(name=folder.url)
+        _check_has_seen(inputs["data"].pinned, folder, target, is_stored=True)
         return cls(inputs, lasting, secrets.token_hex(8), new_prefix(session), version)
 
     def fields(self) -> dict[str, Any]:
@@ -194,6 +196,7 @@ def _write(
                 "the write would delete that file. Nothing was written. Read the folder again."
             )
     _written.add(id.tag)
+    folder.note_own(id.tag)
 
     def note(kind: str) -> None:
         """A later process looks for the receipt there."""
@@ -220,13 +223,24 @@ def _is_undisputed(folder: Folder, replaced: str) -> bool:
         return folder.version(True) == replaced and all(claim and claim.spares(e) for e in folder.others)
 
 
-def _unread(pinned: Pinned, folder: Folder) -> Iterator[str]:
-    """The files that a source in the folder would read if it were listed now."""
-    own = [
+def _check_has_seen(pinned: Pinned, folder: Folder, target: Target, is_stored: bool) -> None:
+    """A plan that reads the old files itself is judged by `_unread`."""
+    if target.overwrite and not _sources_in(pinned, folder):
+        with folder.naming_errors():
+            folder.check_has_seen(is_stored)
+
+
+def _sources_in(pinned: Pinned, folder: Folder) -> list[tuple[Plan, FileSource, list[Any]]]:
+    return [
         (plan, source, files)
         for plan, source, files in listings_of(pinned)
         if any(folder.replaces(file.path) for file in (*files, *source.sampled_files))
     ]
+
+
+def _unread(pinned: Pinned, folder: Folder) -> Iterator[str]:
+    """The files that a source in the folder would read if it were listed now."""
+    own = _sources_in(pinned, folder)
     read = {file[:3] for *_, files in own for file in files}
     for plan, source, _ in own:
         window = source.window if isinstance(source, FixedFiles) else windows_of(plan).get(source)
