@@ -22,7 +22,12 @@ class Request(NamedTuple):
     key: str  # Or the listed prefix, or the role.
     signer: str | None  # The access key.
     fields: dict[str, str]
-    headers: dict[str, str] = {}  # By their names in lower case.
+
+
+class _WithHeaders(Request):
+    """They are by their names in lower case, and do not tell a request from its repeat."""
+
+    headers: dict[str, str]
 
 
 class FakeS3:
@@ -74,8 +79,9 @@ class _Handler(BaseHTTPRequestHandler):
         )
         key = fields.get("RoleArn") or fields.get("prefix") or _key(url.path)
         signer = re.search(r"Credential=([^/]+)", self.headers.get("Authorization", ""))
-        headers = {name.lower(): value for name, value in self.headers.items()}
-        self.s3.requests.append(request := Request(action, key, signer and signer[1], fields, headers))
+        request = _WithHeaders(action, key, signer and signer[1], fields)
+        request.headers = {name.lower(): value for name, value in self.headers.items()}
+        self.s3.requests.append(request)
         if (refusal := self.s3.refuse(request)) == CUT_SHORT:
             return self.reply(200)
         if refusal:
