@@ -100,6 +100,35 @@ def test_test_and_validate_cover_all_ranks_rows():
     assert train(fit).values == [([21, 21, 21], True)] * 2
 
 
+def test_fit_does_not_cut_a_modules_own_validation_loader():
+    def fit(gang):
+        import torch
+
+        class Own(type(line())):
+            def val_dataloader(self):
+                return torch.utils.data.DataLoader([{"y": 1.0}] * 10, batch_size=2)
+
+        (model := line()).__class__ = Own
+        with pytest.raises(ValueError, match="use_distributed_sampler=False"):
+            trainer(gang).fit(model)
+        return gang.step
+
+    assert dl.train(fit, dl.range(8), workers=2).values == [0, 0]
+
+
+def test_a_gather_of_uneven_shares_says_what_to_write():
+    def fit(gang):
+        import torch
+
+        values = torch.arange(2.0 + gang.rank)
+        (made := trainer(gang)).fit(model := line())
+        with pytest.raises(ValueError, match=r"torch\.cat\(gang\.all_gather"):
+            model.all_gather(values)
+        return torch.cat(made.gang.all_gather(values)).tolist()
+
+    assert train(fit).values == [[0, 1, 0, 1, 2]] * 2
+
+
 def test_a_resume_finds_state_after_a_scheduler_and_a_callback_are_added():
     def fit(gang, epochs, is_edited):
         import torch

@@ -55,6 +55,7 @@ class Trainer(pl.Trainer):
         if self.max_epochs is None:
             self.fit_loop.max_epochs = -1
         self._check_settings()
+        self._data_connector._requires_distributed_sampler = self._check_own_loader
         self.fit_loop = FitLoop(self, gang, self.batch_size)
         modes = {"inference_mode": self.test_loop.inference_mode}
         self.validate_loop, self.test_loop = (
@@ -96,10 +97,6 @@ class Trainer(pl.Trainer):
         loaders = self._loaders(self.test_loop, "test", model, dataloaders, options)
         return super().test(model, loaders, *arguments, **options)
 
-    def predict(self, *arguments: Any, **options: Any) -> Any:
-        self._check_own_loader()
-        return super().predict(*arguments, **options)
-
     def _run_sanity_check(self) -> None:
         with self.fit_loop.checking_sanity() if self.gang.adapter.is_resumed else contextlib.nullcontext():
             super()._run_sanity_check()
@@ -107,19 +104,20 @@ class Trainer(pl.Trainer):
     def _loaders(self, loop: object, stage: str, model: Any, given: Any, options: dict[str, Any]) -> Any:
         module = self.lightning_module if model is None else _unwrapped(model)
         has_hook = is_overridden(f"{stage}_dataloader", module)
-        if given is None and not (has_hook or options.get("datamodule")):
-            return loop
-        self._check_own_loader()
-        return given
+        return loop if given is None and not (has_hook or options.get("datamodule")) else given
 
-    def _check_own_loader(self) -> None:
-        if self.gang.size > 1 and self._accelerator_connector.use_distributed_sampler:
+    def _check_own_loader(self, loader: Any) -> bool:
+        """Every loader comes by here, in whichever stage and from whichever hook."""
+        connector = self._data_connector
+        would_cut = bool(type(connector)._requires_distributed_sampler(connector, loader))
+        if would_cut and self.gang.size > 1:
             raise ValueError(
                 "Lightning would give each rank only a part of its loader's rows, which may be a share "
                 "already. Give each rank a loader of its own rows, and the Trainer "
                 "use_distributed_sampler=False. With no loader, test and validate read the validation rows "
                 "of dl.train"
             )
+        return would_cut
 
     def _check_callbacks(self) -> None:
         for kind, why in _REFUSED_CALLBACKS.items():
