@@ -100,7 +100,7 @@ def test_a_node_whose_store_is_stuck_counts_as_lost_until_its_disk_answers():
     bench.nodes[sick].ailments = messages.Ailments("does not answer", is_stuck=True)
     bench.wait(1)
     again = admit_past(program, 1, [], run, after=0)
-    with pytest.raises(ClusterUnavailableError, match="its store waits for a disk"):
+    with pytest.raises(ClusterUnavailableError, match="its work waits for a disk"):
         bench.register(sick).result()
     bench.wait(5)
     assert states(bench).count("dead") == 1 and sick not in nodes_of(again)

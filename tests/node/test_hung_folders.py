@@ -120,6 +120,14 @@ async def test_a_program_that_cannot_print_for_its_hung_log_starts_again(rig):
 
 
 @with_rig
+async def test_a_program_that_fails_on_a_failed_disk_starts_again(rig):
+    node = await rig.node().start(prefix=PREFIX)
+    await node.assign(drivers=[await order_for(node, f"open('{node.dir}.fails', 'w')\nraise OSError")])
+    ends = await until(lambda: [each for each in node.heard if isinstance(each, DriverEnded)])
+    assert ends == [DriverEnded(CALLER, None)]
+
+
+@with_rig
 async def test_a_program_whose_files_are_on_a_failed_disk_starts_again(rig):
     node = await rig.node().start(prefix=PREFIX)
     await node.assign(drivers=[await order_for(node, f"open('{node.dir}.fails', 'w')")])

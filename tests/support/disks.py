@@ -1,8 +1,11 @@
 """File systems that can lose power. Killing a process keeps the page cache, and so never tests an fsync."""
 
 import contextlib
+import fcntl
 import itertools
+import os
 import shutil
+import struct
 import subprocess
 
 import pytest
@@ -10,6 +13,7 @@ import pytest
 DISK_BYTES = 2 * 2**30
 # Nothing reaches the disk soon unless it is synced.
 OPTIONS = "loop,commit=300,noauto_da_alloc,noinit_itable"
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 
 class Disks:
@@ -44,6 +48,12 @@ class Disks:
             yield
         finally:
             subprocess.run(["fsfreeze", "--unfreeze", self._root / name], check=True)
+
+    def fail(self, name):
+        """From now on, every call on it gives EIO."""
+        folder = os.open(self._root / name, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(folder)
 
     def close(self):
         subprocess.run(["umount", "--lazy", self._root], check=True)

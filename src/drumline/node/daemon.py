@@ -192,7 +192,8 @@ class NodeDaemon:
             linux.return_free_memory()  # Imports leave megabytes of freed memory behind.
             self._tasks.spawn(self._checkpoints.scrub_forever())
             self._tasks.spawn(self._checkpoints.recheck_forever())
-            self._tasks.spawn(self._checkup.watch_disk(self._checkpoints.work_done, self._store.unwritten))
+            waiting = self._store.unwritten, self._processes.blocked
+            self._tasks.spawn(self._checkup.watch_disk(self._checkpoints.work_done, *waiting))
             self._tasks.spawn(self._report_unnoted_copies())
             self._tasks.spawn(self._memory.run(self._workers.processes))
             self._tasks.spawn(self._usage.run(self._workers.processes))

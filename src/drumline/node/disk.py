@@ -1,14 +1,11 @@
 """The threads that keep a slow disk from delaying heartbeats."""
 
 import asyncio
-import errno
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 T = TypeVar("T")
-
-FAILURES = errno.EROFS, errno.EIO, errno.EUCLEAN, errno.ESTALE
 
 _threads = ThreadPoolExecutor(max_workers=3, thread_name_prefix="disk")
 _looks: dict[Hashable, asyncio.Future[Any]] = {}

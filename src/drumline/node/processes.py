@@ -58,6 +58,10 @@ class Process:
         self._must_stay_a_fork = self._is_replaced = False
         self._oom_kills_before = linux.oom_kills()
 
+    @property
+    def is_killed(self) -> bool:
+        return self._cause is not None
+
     def signal(self, number: int) -> None:
         if not self.ended.done():
             os.kill(self.pid, number)
@@ -126,6 +130,15 @@ class Processes:
         self._loop.add_reader(pidfd, self._on_end, process, pidfd)
         self._next_check = self._next_check or self._loop.call_later(STOP_CHECK_INTERVAL_S, self._check)
         return process
+
+    def blocked(self) -> set[int]:
+        """Those that wait for a device, descendants too. No work waits in one that has been killed."""
+        killed, found = {pid for pid, process in self._watched.items() if process.is_killed}, set()
+        for pid in {*self._watched, *linux.descendants(self._watched.keys() - killed)} - killed:
+            with contextlib.suppress(OSError):  # It has ended.
+                if linux.stat_of(pid).state == "D":
+                    found.add(pid)
+        return found
 
     async def kill_all(self) -> None:
         while self._watched:

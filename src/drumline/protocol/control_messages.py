@@ -71,7 +71,9 @@ class Ailments(Struct, frozen=True, array_like=True):
 
     disk: DiskAilment | None = None
     workers: str | None = None  # Why its last worker could not start, if that was lately.
-    is_stuck: bool = False  # A write of its store has long waited for a disk that does not answer.
+    is_stuck: bool = (
+        False  # A write of its store, or a process, has long waited for a disk that does not answer.
+    )
 
 
 class Register(Request[int], id=101):

@@ -2,10 +2,12 @@
 
 import contextlib
 import copy
+import fcntl
 import os
 import socket
 import time
 import weakref
+import zlib
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias
@@ -189,6 +191,16 @@ class Store(ObjectReader):
         terms = least, wanted, is_lasting, may_wait and not is_lasting
         handle, size = self._pin(lambda client, handle: m.TakeRoom(client, handle, *terms))
         return size, partial(self._pins.release, handle)
+
+    @contextlib.contextmanager
+    def alone_with(self, name: str) -> Iterator[None]:
+        """Keeps the node's other processes that ask this waiting, if they share its arena. It needs no disk."""
+        pins, byte = self._pins, 2**62 + zlib.crc32(name.encode())  # The bytes below are the clients' ids.
+        with contextlib.ExitStack() as stack:
+            if pins.arena_fd is not None:
+                fcntl.lockf(pins.arena_fd, fcntl.LOCK_EX, 1, byte)
+                stack.callback(fcntl.lockf, pins.arena_fd, fcntl.LOCK_UN, 1, byte)
+            yield
 
     def holds(self, name: str) -> bool:
         try:

@@ -1,6 +1,8 @@
 """Work that waits for a node's hung disk goes to the others."""
 
 import contextlib
+import os
+import signal
 
 import pytest
 
@@ -20,11 +22,11 @@ assert [int(dl.get(ref)[0]) for ref in refs] == list(range(90))
 
 
 @pytest.fixture
-def with_disk(make_cluster):
-    """A cluster, and the `Disks` that has the folder of n0."""
+def with_disk(make_cluster, request):
+    """A cluster, and the `Disks` that has the folder of n0, or of the nodes that the test names."""
     cluster = make_cluster(up=False)
     cluster.dir.mkdir(0o700, exist_ok=True)
-    with contextlib.closing(Disks(cluster.disk("n0").parent, ["n0"])) as disks:
+    with contextlib.closing(Disks(cluster.disk("n0").parent, getattr(request, "param", ["n0"]))) as disks:
         yield cluster.up(nodes=3, slots=1, memory="16MB"), disks
         cluster.down()
 
@@ -33,7 +35,7 @@ def test_tasks_that_spill_to_a_hung_disk_run_elsewhere_and_the_node_returns_with
     cluster, disks = with_disk
     with disks.hung("n0"):
         cluster.start(cluster.write(SPILLS)).wait(240)
-        assert "its store waits for a disk" in cluster.cli("events").stdout
+        assert "its work waits for a disk" in cluster.cli("events").stdout
     cluster.wait_for_node("n0", "alive")
 
 
@@ -60,7 +62,64 @@ def test_a_drain_copies_nothing_to_a_disk_that_hangs(with_disk):
         cluster.wait_for_status(lambda status: any(node["trouble"] for node in status["nodes"]))
         sound = (node for node in cluster.status()["nodes"] if node["id"] != "n0")
         cluster.cli("drain", leaving := max(sound, key=lambda node: node["store_bytes"])["id"])
-        assert "its store waits for a disk" not in cluster.cli("events").stdout
+        assert "its work waits for a disk" not in cluster.cli("events").stdout
     cluster.kill(leaving)
     (cluster.work / "go").touch()
     program.wait()
+
+
+TRAINS = """
+import os, sys, time, numpy as np, drumline as dl
+
+def fit(gang):
+    model = np.zeros(100_000)
+    gang.track(model=model)
+    for epoch in gang.epochs(1):
+        for batch in epoch.batches(1):
+            model += gang.all_reduce(batch["id"].astype(float))
+            if logs:
+                (gang.folder / "step").write_text(str(gang.step))
+            time.sleep(0 if os.path.exists(go) else 0.5)
+    return model[0]
+
+go, logs = sys.argv[1], sys.argv[2] == "logs"
+assert dl.train(fit, dl.range(1200), workers=int(sys.argv[3])).values[0] == sum(range(1200))
+"""
+on_all_nodes = pytest.mark.parametrize("with_disk", [["n0", "n1", "n2"]], indirect=True, ids=[""])
+
+
+def saved_gang(cluster, *arguments):
+    """The program and its gang's members, once they have a checkpoint."""
+    program = cluster.start(cluster.write(TRAINS), cluster.work / "go", *arguments)
+    [gang] = cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
+    return program, gang["members"]
+
+
+@on_all_nodes
+def test_a_gang_leaves_a_disk_that_hangs_under_its_folder(with_disk):
+    cluster, disks = with_disk
+    program, members = saved_gang(cluster, "logs", "2")
+    with disks.hung(members[0]["node"]):
+        (cluster.work / "go").touch()
+        program.wait(240)
+        assert "waits for a disk" in cluster.cli("events").stdout
+
+
+@on_all_nodes
+def test_a_gang_leaves_a_disk_that_fails_under_its_folder(with_disk):
+    cluster, disks = with_disk
+    program, members = saved_gang(cluster, "logs", "2")
+    disks.fail(members[0]["node"])
+    (cluster.work / "go").touch()
+    program.wait(240)
+    assert "its disk refuses writes" in cluster.cli("events").stdout
+
+
+@on_all_nodes
+def test_a_gang_that_needs_no_disk_restarts_on_one_that_hangs(with_disk):
+    cluster, disks = with_disk
+    program, members = saved_gang(cluster, "quiet", "3")
+    with disks.hung(members[0]["node"]):
+        os.kill(members[1]["pid"], signal.SIGKILL)
+        (cluster.work / "go").touch()
+        program.wait(240)

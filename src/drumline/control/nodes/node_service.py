@@ -21,7 +21,7 @@ from drumline.protocol.node_messages import Assign, UnnotedCopies
 
 NODES_TOLD_PER_TICK = 100
 SPLIT_LOOK_S = 0.25  # Outlasts the time until the next review.
-STUCK = "its store waits for a disk that does not answer"
+STUCK = "its work waits for a disk that does not answer"
 
 
 class NodeService:

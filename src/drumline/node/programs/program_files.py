@@ -7,7 +7,7 @@ import os
 import shutil
 from pathlib import Path
 
-from drumline.node import disk
+from drumline.system import disk_probe
 from drumline.system.durable import make_folder, replace_file, sync
 
 log = logging.getLogger(__name__)
@@ -61,7 +61,7 @@ def remove_scratch(scratch: Path) -> bool:
 
 
 def _raise_if_disk_failed(error: OSError) -> None:
-    if error.errno in disk.FAILURES:
+    if error.errno in disk_probe.FAILURES:
         raise error
 
 

@@ -26,6 +26,7 @@ from drumline.rpc.connection import Connection
 from drumline.rpc.frames import FencedError
 from drumline.runtime.api import ActorHandle, exit_of, kill, remote
 from drumline.runtime.failures import in_one_line
+from drumline.runtime.nodes.health import Trouble
 from drumline.runtime.tasks.remote import ActorClass
 from drumline.training import messages
 from drumline.training.checkpoints.reader import CheckpointReader
@@ -72,7 +73,7 @@ class Generation:
         self._start, self._spec = start, owner.member_spec(start)
         self._run, self._progress = placement.leases[0].pool, owner.progress
         self._nodes = nodes  # Of each rank's leading replica.
-        self._full_at_start = session.health.full  # It is on those only if it cannot do without them.
+        self._shunned_at_start = {*session.health.shunned}  # It is on those only if it cannot do without.
         self._state = state.GenerationState(nodes, owner.spec.step_timeout_s)
         self._snapshot_group = f"{session.caller.job}/snapshots-{self._run}-{self.number}"
         self._outcome: asyncio.Future[Artifact] = asyncio.get_running_loop().create_future()
@@ -294,6 +295,8 @@ class Generation:
                 return self._replicas.on_message(connection, message)
             case messages.MemberFailed() if self._has_filled_up(message):
                 self.handle(state.DriverFailed(GenerationLostError(message.error.partition(": ")[2])))
+            case messages.MemberFailed(disk=str()) if reason := self._leave_disk(message):
+                self.handle(state.DriverFailed(GenerationLostError(reason)))
             case StepSummary() if not self._outcome.done():
                 self._on_summary(message)
             case messages.SetUpDiffers(names=names, look=look):
@@ -314,8 +317,17 @@ class Generation:
         return None
 
     def _has_filled_up(self, failed: messages.MemberFailed) -> bool:
-        is_full = self._nodes[failed.sender.rank] in self._session.health.full - self._full_at_start
+        is_full = self._nodes[failed.sender.rank] in self._session.health.full - self._shunned_at_start
         return is_full and failed.error.startswith(OutOfSpaceError.__name__)
+
+    def _leave_disk(self, failed: messages.MemberFailed) -> str | None:
+        """Why the gang starts again, if it can do without the failed member's node."""
+        node = self._nodes[failed.sender.rank]
+        self._session.shunning.rest(Trouble(node, f"its disk {failed.disk}", False))
+        is_left = node in self._session.health.shunned.keys() - self._shunned_at_start
+        return (
+            f"rank {failed.sender.rank} failed on node {node}, whose disk {failed.disk}" if is_left else None
+        )
 
     def _on_summary(self, summary: StepSummary) -> None:
         try:

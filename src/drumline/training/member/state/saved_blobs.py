@@ -1,9 +1,7 @@
 """The blobs of the checkpoint that a member starts from. The members of a node fetch each one once."""
 
 import contextlib
-import fcntl
 import random
-import zlib
 from collections.abc import Iterator, Mapping
 
 from drumline.errors import DataLostError
@@ -54,7 +52,7 @@ class SavedBlobs(Mapping[str, bytes]):
 
     def _fetch(self, digest: str) -> None:
         store, name = self._worker.store, self._prefix + digest
-        with self._alone_on_node(name):
+        with store.alone_with(name):
             if not store.holds(name):
                 blob = self.read_once(digest)
                 if not store.put_if_room(name, blob, Keep.RECOVERY):
@@ -68,12 +66,3 @@ class SavedBlobs(Mapping[str, bytes]):
                 return read_part_blocking(self._worker.key, holders, artifact, digest)
         holders.clear()
         return self._link.channel.call(ReadSavedBlob(self._link.sender, digest))
-
-    @contextlib.contextmanager
-    def _alone_on_node(self, name: str) -> Iterator[None]:
-        """The lock only saves reads, so a disk that refuses its file stops nothing."""
-        with contextlib.ExitStack() as stack:
-            with contextlib.suppress(OSError):
-                file = stack.enter_context((self._worker.scratch / "saved-blobs.lock").open("ab"))
-                fcntl.lockf(file, fcntl.LOCK_EX, 1, zlib.crc32(name.encode()))
-            yield
