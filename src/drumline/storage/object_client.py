@@ -194,7 +194,7 @@ class Store(ObjectReader):
 
     @contextlib.contextmanager
     def alone_with(self, name: str) -> Iterator[None]:
-        """Keeps the node's other processes that ask this waiting, if they share its arena. It needs no disk."""
+        """A lock among the processes that share the node's arena. It needs no disk."""
         pins, byte = self._pins, 2**62 + zlib.crc32(name.encode())  # The bytes below are the clients' ids.
         with contextlib.ExitStack() as stack:
             if pins.arena_fd is not None:

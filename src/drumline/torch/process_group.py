@@ -246,8 +246,8 @@ def _bytes_of(tensor: Tensor) -> bytes:
 def _fill(tensor: Tensor, data: bytes) -> None:
     if len(data) != tensor.nbytes:
         raise ValueError(
-            f"received {len(data)} bytes for a {tensor.dtype} tensor of {list(tensor.shape)}. This call needs "
-            "equal shapes, and the ranks' shares of the rows need not be equal. To gather a value for each "
+            f"received {len(data)} bytes for a {tensor.dtype} tensor of {list(tensor.shape)}. This call "
+            "needs equal shapes, and the ranks' shares of the rows may differ. To gather a value for each "
             "row, write torch.cat(gang.all_gather(tensor)), with self.trainer.gang under Lightning"
         )
     received = torch.empty(tensor.numel(), dtype=tensor.dtype)
