@@ -291,6 +291,13 @@ def made_a_series(gang):
         w = pl.Series(w) + 1
 
 
+def behind_a_namesake_that_is_not_used_again(gang):
+    model = SimpleNamespace(weights=(w := np.zeros(1)))
+    gang.track(w=w)
+    for _ in gang.epochs(2):
+        model.weights = model.weights + 1
+
+
 def tracked_zeros(gang):
     gang.track(w=(w := np.zeros(1)))
     return w
@@ -311,7 +318,7 @@ def replaced_without_a_loop(gang):
     "fit",
     [
         *(in_a_dict_made_for_track, in_a_dict_that_is_not_used_again, made_a_series),
-        *(replaced_before_the_loop, replaced_without_a_loop),
+        *(replaced_before_the_loop, replaced_without_a_loop, behind_a_namesake_that_is_not_used_again),
     ],
 )
 def test_a_name_that_would_stay_behind_is_refused(fit):

@@ -71,6 +71,16 @@ def test_such_a_loop_must_state_class_weights():
         train(fit)
 
 
+def test_a_weight_is_not_applied_twice():
+    def fit(gang):
+        mean, weight = by_classes(gang.share()["id"], (module := module_of()).w)
+        dl.torch.mean_by(gang, mean, weight).backward()
+        dl.torch.average_gradients(gang, module, weight=weight)
+
+    with pytest.raises(dl.TaskError, match="twice"):
+        train(fit)
+
+
 def test_it_weighs_the_gradients_of_a_validation_batch_and_keeps_its_value():
     def fit(gang):
         [batch] = gang.validation(8)

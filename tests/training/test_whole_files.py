@@ -2,6 +2,7 @@
 
 import csv
 import gzip
+import logging
 import os
 import random
 import sqlite3
@@ -10,6 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from logging.handlers import RotatingFileHandler
 
 import numpy as np
 import pytest
@@ -106,6 +108,20 @@ def test_a_file_that_is_opened_again_under_its_name_is_flushed(tmp_path, is_insi
         dl.load_checkpoint(name).folder if is_inside else {p.name: p.read_bytes() for p in tmp_path.iterdir()}
     )
     assert b"".join(files[f"part-{each}"] for each in range(4)).split() == [b"%d" % n for n in range(20)]
+
+
+def test_a_rotating_logger_goes_on_in_its_newest_file():
+    def fit(gang):
+        logger = logging.Logger("steps")
+        logger.addHandler(RotatingFileHandler(gang.folder / "log", maxBytes=12, backupCount=9))
+        for step in steps(gang, "rotating"):
+            logger.warning(step)
+
+    train(fit, "rotating")
+    files = dl.load_checkpoint("rotating").folder
+    assert b"".join(files[name] for name in sorted(files, reverse=True)).split() == [
+        b"%d" % n for n in range(20)
+    ]
 
 
 def test_a_pools_work_holds_back_a_checkpoint():

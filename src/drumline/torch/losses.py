@@ -64,8 +64,13 @@ def mean_by(gang: Gang, mean: torch.Tensor, weight: SupportsFloat) -> torch.Tens
     if scaled.grad_fn:
         cast(Any, scaled.grad_fn).metadata[_STATED] = True
         if is_training:
-            scaled.grad_fn.register_prehook(lambda _: setattr(_pass, "counts_on_rows", True))
+            scaled.grad_fn.register_prehook(lambda _: _count_on_rows(gang, rows))
     return scaled
+
+
+def _count_on_rows(gang: Gang, rows: int | None) -> None:
+    weights, _pass.counts_on_rows = gang.adapter.tracker.gradient_weights, True
+    weights.counted_on = None if weights.is_loss_weighted else rows
 
 
 def _factor(gang: Gang, counted: int, own: float) -> float:
@@ -87,7 +92,8 @@ def _counted_outside_a_batch(gang: Gang) -> Callable[[], int]:
                 "mean_by cannot tell which rows this loss's averaging will count. Call it and `backward` "
                 "while the loss's batch is in hand, or give average_gradients the weight instead"
             )
-        return 1 if made_for is None else made_for
+        weights.counted_on = 1 if made_for is None else made_for
+        return weights.counted_on
 
     return counted
 
@@ -119,7 +125,7 @@ def refusing_other_means(gang: Gang, is_stated: bool = False) -> Iterator[np.nda
 
     They are a digest of the divisors since the last averaging, so only ranks that differ need to send more.
     """
-    _pass.is_checked = True
+    _pass.is_checked, gang.adapter.tracker.gradient_weights.counted_on = True, None
     if not _is_checked(gang):
         yield NO_BITS
         return

@@ -119,6 +119,7 @@ class GangFolder:
                 (top / name).write_bytes(data)
         shutil.rmtree(_ASIDE)
         _set_modes_and_times(contents)
+        written = _follow_names(written, {each.st_ino: name for name, each in files.items()}, contents)
         positions = {each.fd: os.fstat(each.fd).st_size for each in written}
         for name, (_, _, _, *first) in contents.items():
             positions |= zip(_writers_of((top / name).lstat(), written), first, strict=False)
@@ -142,6 +143,21 @@ class GangFolder:
 
 def _writers_of(file: os.stat_result, written: list[OpenFile]) -> list[int]:
     return sorted(each.fd for each in written if each.inode == file.st_ino)
+
+
+def _follow_names(written: list[OpenFile], names: dict[int, str], contents: Contents) -> list[OpenFile]:
+    """A writer that the loop had closed, such as a rotating logger's, gets the file that now has its name."""
+    files = {name: (_PATH / name).stat().st_ino for name, each in contents.items() if stat.S_ISREG(each[0])}
+    still_open = {inode for name, inode in files.items() if contents[name][3:]}
+    followed = []
+    for each in written:
+        name = names.get(each.inode, "")
+        if each.inode not in still_open and (inode := files.get(name, each.inode)) != each.inode:
+            os.dup2(fd := os.open(_PATH / name, each.flags), each.fd, inheritable=False)
+            os.close(fd)
+            each = each._replace(inode=inode)
+        followed.append(each)
+    return followed
 
 
 def _set_modes_and_times(contents: Contents) -> None:
