@@ -17,7 +17,7 @@ from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import AwaitBackup, BackupProgress, RunCopy, RunHistory
 from drumline.protocol.control_messages import DeleteCheckpoint, FailRun, FindCheckpoint, OpenRun, RemoveNode
-from drumline.protocol.job_log_messages import LogFailed
+from drumline.protocol.job_log_messages import CheckClaims, ClaimsSeen, LogFailed
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import GetEvents
 from tests.control.harness import Bench
@@ -28,6 +28,7 @@ class Backup:
         self.claims, self.copies, self.runs, self._numbers = [], {}, {}, itertools.count()
         self.damaged, self.deleted, self.id = set(), [], secrets.token_hex(8) if is_begun else ""
         self.keys, self.logs, self.url = {}, {}, "/backup"
+        self.has_plain_keys = not is_begun
 
     def listing(self):
         claims, copies = sorted(self.claims), list(self.copies.values())
@@ -55,13 +56,13 @@ class Unsealed:
     """Stands for the seal of the keys, since these clusters share no recovery key."""
 
     def __init__(self, keys):
-        self._keys = keys
+        self._keys, self.key = keys, Cluster.token
 
     def find_key(self):
         return True
 
     def read(self, path):
-        return self._keys[path.removeprefix("keys/")]
+        return self._keys[path.removeprefix("keys/")] or None
 
     def write(self, path, data):
         self._keys[path.removeprefix("keys/")] = data
@@ -71,13 +72,12 @@ class Files:
     """The keys and the jobs' logs of such a backup, as a `Place`."""
 
     def __init__(self, backup, id):
-        self.url, self._logs, self._id, self._keys = backup.url, backup.logs, id, backup.keys
+        self.url, self._logs, self._keys = backup.url, backup.logs, backup.keys
+        self._marks = {f"id/{id}": b""} | ({} if backup.has_plain_keys else {"keys/sealed": b""})
         self.read, self.delete, self.write = self._logs.__getitem__, self._logs.pop, self._logs.__setitem__
 
     def sizes(self, folder):
-        files = (
-            {f"id/{self._id}": b""} | {f"keys/{name}": code for name, code in self._keys.items()} | self._logs
-        )
+        files = self._marks | {f"keys/{name}": code for name, code in self._keys.items()} | self._logs
         return {
             path[len(folder) + 1 :]: len(data)
             for path, data in files.items()
@@ -115,6 +115,9 @@ class Cluster(Bench):
             order, self._log_order = self._log_order.result(), None
             for number in range(1, getattr(order, "pieces", 1)):
                 order.changes |= self.send(messages.GetLogPiece(number)).result()
+            if isinstance(order, CheckClaims):
+                self.send(messages.LogOrderDone(ClaimsSeen(sorted(self.backup.claims))))
+                continue
             logs = LogFiles(Files(self.backup, self.backup.listing().id), self.token)
             logs._backup.seal = Unsealed(self.backup.keys)
             try:
@@ -135,7 +138,11 @@ class Cluster(Bench):
                     self.backup.claims.append((number, cluster))
                 case messages.WriteId(id):
                     self.backup.id = id
-                case messages.WriteKeys(keys):
+                case messages.MarkLostLogs(works):
+                    for key, work in works.items():
+                        self.backup.files().note_lost_log(key, work)
+                case messages.WriteKeys(keys, are_all):
+                    self.backup.has_plain_keys &= not are_all
                     for name, exit_code in keys.items():
                         self.backup.files().write_key(name, exit_code)
                 case messages.DeleteLogs(files):

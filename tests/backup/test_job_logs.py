@@ -318,3 +318,15 @@ def test_a_part_that_goes_while_the_backup_is_listed_fails_no_listing(tmp_path, 
     place.write("jobs/part.new", b"abc")
     monkeypatch.setattr(os, "walk", walk_and_rename)
     assert place.sizes("jobs") == {"part": 3}
+
+
+@pytest.mark.parametrize("has_synced", [False, True])
+def test_a_backup_that_is_put_back_undoes_no_call_of_a_living_cluster(cluster, has_synced):
+    begin(cluster, b"a")
+    snapshot = dict(cluster.backup.logs)
+    program = begin(new := Cluster(cluster.backup), b"a", b"an append")
+    program.call(CancelJob(program.caller.job)), new.wait(0.1)
+    cluster.backup.logs = snapshot
+    if has_synced:
+        sync(new)
+    assert notes(begin(Cluster(cluster.backup) if has_synced else new)) == [b"a", b"an append"]

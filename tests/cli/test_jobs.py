@@ -215,7 +215,14 @@ def test_a_variable_that_cannot_be_sent_is_refused_without_its_value(given):
 
 def test_every_included_file_arrives_with_its_mode(shared_cluster):
     c = shared_cluster
-    for name in "days-08..14.csv", "week2/days.csv", ".local/rate", ".git/index", "run.sh":
+    for name in (
+        "days-08..14.csv",
+        "week2/days.csv",
+        ".local/rate",
+        ".git/index",
+        "fetched/CACHEDIR.TAG",
+        "run.sh",
+    ):
         folder = c.write("#!/bin/sh", f"whole/counts/{name}").parent
     (folder / "run.sh").chmod(0o755)
     (folder / "latest").symlink_to("week2")
@@ -227,7 +234,8 @@ def test_every_included_file_arrives_with_its_mode(shared_cluster):
         print(os.access(folder / "run.sh", os.X_OK))
     """
     run = c.cli("submit", "--include", folder, c.write(listing, "whole/my..program.py"))
-    assert run.stdout == ".local/rate days-08..14.csv latest/days.csv run.sh week2/days.csv\nTrue\n"
+    assert run.stdout == "days-08..14.csv latest/days.csv run.sh week2/days.csv\nTrue\n"
+    assert "counts/.local is hidden" in run.stderr and "counts/fetched is" in run.stderr
 
 
 def test_files_saved_in_the_programs_copy_outlive_the_job(shared_cluster):

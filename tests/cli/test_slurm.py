@@ -16,6 +16,7 @@ import polars as pl
 import psutil
 import pytest
 
+from drumline.cli.slurm import _requeue_without
 from drumline.launch import ports
 from tests.support.network import Network
 from tests.support.processes import Program, clean_environment
@@ -444,3 +445,15 @@ def count():
     (slurm.work / "go").touch()
     assert "ExitCode=0:0" in slurm.wait_for_state(job, "FAILED", "COMPLETED"), slurm.output(job)
     assert "rows 1000" in slurm.output(job)
+
+
+@pytest.mark.parametrize(("state", "asked"), [("down*", "requeue 7\n"), ("allocated", "")])
+def test_a_node_requeues_a_job_whose_first_machine_is_down(tmp_path, monkeypatch, state, asked):
+    for name, line in {"sinfo": f"echo '{state}'", "scontrol": f'echo "$@" >> {tmp_path}/asked'}.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{line}\n"), (tmp_path / name).chmod(0o755)
+    (tmp_path / "asked").touch()
+    monkeypatch.setenv("PATH", str(tmp_path)), monkeypatch.setenv("SLURM_JOB_ID", "7")
+    with socket.socket() as silent:
+        silent.bind(("127.0.0.1", 0))
+        _requeue_without("left", f"127.0.0.1:{silent.getsockname()[1]}")
+    assert (tmp_path / "asked").read_text() == asked

@@ -27,6 +27,8 @@ from drumline.protocol.status_messages import GetStatus
 from drumline.protocol.types import Artifact, Caller, NodeInfo
 from drumline.system.linux import signal_reach
 
+_PROGRAMS = itertools.count(1)  # No two clusters draw the same.
+
 
 class FakeNode:
     def __init__(self, info):
@@ -120,7 +122,7 @@ class Bench:
         return Program(self, f"program{next(self.numbers)}")
 
     def submit(self, arguments=(), series="", **options):
-        artifact, holders = Artifact(f"zip{next(self.numbers)}", 0, 0, True, "zip"), list(self.nodes)[:2]
+        artifact, holders = Artifact(f"zip{next(_PROGRAMS)}", 0, 0, True, "zip"), list(self.nodes)[:2]
         for id in holders:
             self.nodes[id].copies[artifact] = None
         return self.send(

@@ -178,3 +178,20 @@ def test_the_pace_of_a_program_that_has_stopped_reporting_is_not_shown():
         status = bench.status()
         assert (status.gangs[0].rows_per_s, status.gangs[0].left_s) == pace
         assert ("has not reported for" in (status.jobs[0].waiting_for or "")) == (wait_s == 8)
+
+
+def test_a_run_that_has_lost_its_history_keeps_its_last_values(monkeypatch):
+    monkeypatch.setattr(archive, "POINTS_OF_ENDED_RUNS", 5)
+    program, run = training(bench := Bench())
+    program.call(RecordMetrics(program.caller, run.id, history_of(range(10))))
+    program.call(
+        ReportProgress(
+            program.caller, Progress(gangs=[GangProgress(run.id, members=[MemberStatus(0, "n0")])])
+        )
+    )
+    program.commit(run, 9, final=True).result()
+    for _ in range(ENDED_JOBS_KEPT + 1):
+        program.call(messages.CloseJob(program.caller, "finished"))
+        program = bench.program()
+    bench.restart_controller()
+    assert not steps_of(bench, run) and bench.status().gangs[0].metrics == {"loss": 4.5}

@@ -204,3 +204,15 @@ def test_unrecorded_copies_stay_while_their_writer_runs():
     end(program)
     bench.send(*report)
     assert "n0" not in holders(bench, artifact)
+
+
+def test_nor_does_one_that_is_fast_when_a_leader_begins():
+    artifact = keep_and_end(bench := Bench())
+    bench.ticks += 10**7
+    bench.restart_controller(), bench.wait(30)
+    bench.ticks -= 10**7
+    bench.feed(ClockSet(-(10**6))), bench.wait(700)
+    assert len(holders(bench, artifact)) == 3
+    bench.ticks += 10**7
+    bench.restart_controller(), bench.wait(700)
+    assert not holders(bench, artifact)

@@ -3,10 +3,11 @@
 import pytest
 
 from drumline.control.jobs import jobs
+from drumline.control.machine.effects import ClockSet
 from drumline.errors import Error
 from drumline.protocol.call_messages import SeriesStuckError
-from drumline.protocol.control_messages import CancelJob, DriverEnded
-from drumline.protocol.types import Caller
+from drumline.protocol.control_messages import CancelJob, DriverEnded, EarlierKeyWaitsError, KeepPlace, Submit
+from drumline.protocol.types import Artifact, Caller, Program
 from tests.control.harness import Bench
 
 
@@ -114,3 +115,59 @@ def test_an_unfinished_night_is_not_forgotten(monkeypatch):
         end(bench, night(bench, key, series=""), 0)
     with pytest.raises(SeriesStuckError):
         night(bench, "2")
+
+
+def test_a_refused_submit_abandons_nothing():
+    bench = Bench()
+    end(bench, night(bench, "1"), 1)
+    with pytest.raises(SeriesStuckError):
+        night(bench, "2")
+    with pytest.raises(Error, match="another program"):
+        night(bench, "2", arguments=["mistyped"], abandon=["1"])
+    with pytest.raises(SeriesStuckError):
+        night(bench, "3", abandon=["1"])
+    night(bench, "1")
+    assert placed(bench) == ["1"]
+
+
+def test_a_retry_that_is_turned_away_posts_its_own_outcome():
+    bench = Bench()
+    for id in reversed([night(bench, "1"), night(bench, "2")]):
+        bench.send(CancelJob(id))
+    with pytest.raises(SeriesStuckError):
+        night(bench, "2", notify="http://127.0.0.1/")
+    bench.wait(2)
+    assert [(post.notice.event, post.notice.exit_code) for post in bench.posts] == [("failed", 75)]
+
+
+def wait_for_nodes(bench, key):
+    program = Program(Artifact(f"unstored {key}", 0, 0, True, "zip"), "night.py", [], "", series="nights")
+    return bench.send(KeepPlace(Submit(program, [], key)))
+
+
+def test_nights_that_wait_for_nodes_keep_their_order():
+    bench = Bench()
+    wait_for_nodes(bench, "1").result(), wait_for_nodes(bench, "2").result()
+    with pytest.raises(EarlierKeyWaitsError):
+        night(bench, "2")
+    night(bench, "1"), night(bench, "2")
+    assert placed(bench) == ["1"]
+
+
+def test_a_night_that_gave_up_waiting_for_nodes_is_not_overtaken():
+    wait_for_nodes(bench := Bench(), "1").result()
+    bench.restart_controller()
+    with pytest.raises(SeriesStuckError, match="--abandon 1"):
+        night(bench, "2")
+    end(bench, night(bench, "1"), 0), night(bench, "2")
+    assert placed(bench) == ["2"]
+
+
+def test_a_clock_that_is_fast_when_a_leader_begins_cancels_no_night():
+    bench = Bench()
+    id = night(bench, "1", timeout_s=3600)
+    bench.ticks += 10**6
+    bench.restart_controller(), bench.wait(30)
+    bench.ticks -= 10**6
+    bench.feed(ClockSet(-(10**5))), bench.wait(700)
+    assert job(bench, id).state == "running"

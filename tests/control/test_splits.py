@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from drumline.protocol.control_messages import MIN_WARD_LEASE_S, RemoveNode
-from drumline.protocol.leader_link import LEADER_TIMEOUT_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S, LONE_REBOOT_S
 from tests.control.harness import Bench
 from tests.control.test_ward_leases import start
 
@@ -81,3 +81,10 @@ def test_the_wait_ends_when_an_operator_removes_it(who):
     bench.wait(30)
     bench.send(RemoveNode(silent[0])).result()
     assert seconds_until(bench, has_successor) < 1
+
+
+def test_a_lone_leader_waits_longer_for_a_node_that_may_take_its_silence_for_a_reboot(who):
+    bench, _, has_successor = fall_silent(who, 7)
+    bench.machine.lead_alone_on("c0")
+    bench.wait(LEADER_TIMEOUT_S + 20)
+    assert f"{LONE_REBOOT_S:g} s" in bench.status().jobs[0].waiting_for and not has_successor()

@@ -126,3 +126,24 @@ def test_a_stuck_node_with_an_actor_is_waited_for_as_a_dead_one_is():
     assert "dead" not in states(bench)
     bench.wait(2)
     assert "dead" in states(bench)
+
+
+@pytest.mark.parametrize("how", ["busy", "dead"])
+def test_a_new_run_waits_for_one_kind_of_processor(how):
+    bench = Bench(nodes=3, slots=1)
+    for id, node in bench.nodes.items():
+        bench.kill(id)
+        node.processor = messages.Processor("old" if id == "n2" else "new")
+        bench.register(id)
+    other = bench.program()
+    if how == "busy":
+        other.admit(other.open_run(1), avoid=["n0", "n2"]).result()
+    else:
+        bench.kill("n1")
+    program = bench.program()
+    placed = program.admit(program.open_run(2))
+    bench.wait(5)
+    assert not placed.done and "processor" in bench.status().jobs[1].waiting_for
+    other.call(messages.CloseJob(other.caller, "finished")) if how == "busy" else bench.register("n1")
+    bench.wait(1)
+    assert {lease.node for lease in placed.result().leases} == {"n0", "n1"}

@@ -61,7 +61,9 @@ def test_a_nodes_folder_opens(stored, tmp_path):
 
 def test_a_backups_marks_are_read(stored, tmp_path):
     copy = RunCopy(COPY, 3, VERSION, 1, was_completed=True, is_whole=False, ranked_at=12.5)
-    expected = BackupListing([(1, "c")], [copy], [(2, 1)], {KEY}, id="c", lacks_id_file=True)
+    expected = BackupListing(
+        [(1, "c")], [copy], [(2, 1)], {KEY}, id="c", lacks_id_file=True, has_plain_keys=True
+    )
     assert Backup(Folder(str(tmp_path / "backup"))).listing() == expected
 
 

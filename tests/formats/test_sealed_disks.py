@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from drumline.control.records.sealed import opened
+from drumline.control.records.sealed import open_all
 from drumline.node.programs import program_log
 from drumline.storage import artifact_files
 from drumline.storage.artifact_client import digest_of
@@ -22,4 +22,5 @@ def test_they_open(tmp_path, monkeypatch):
     assert program_log.read(log := tmp_path / "j1.0.out", 0).data == b"a line\n"
     assert not program_log.cut_line(log, 7).data
     stored = {"job/j1": (tmp_path / "record").read_bytes(), "job/j0": b"plain"}
-    assert opened(stored, tokens) == {"job/j1": b"an error", "job/j0": b"plain"}
+    open_all(stored, tokens)
+    assert stored == {"job/j1": b"an error", "job/j0": b"plain"}

@@ -9,6 +9,8 @@ import pytest
 
 from drumline.control.nodes.peers import Peers
 from drumline.node.cut_off import SILENT_LOOKS, CutOffWatch
+from drumline.node.processes import Processes
+from drumline.node.wards import Wards
 from drumline.protocol.control_messages import Heard
 from drumline.protocol.health_messages import GetTimeWithLeader
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
@@ -51,14 +53,16 @@ def start_peer(kind, serving):
 async def test_it_goes_by_its_peers(rig, monkeypatch, peers, besides, is_cut_off):
     own_host, looks = "127.0.0.2" if besides == "on another host" else "127.0.0.1", []
     watch = CutOffWatch(KEY, own_host, lambda: besides == "in an election")
+    watch.renew = (renewals := []).append
     monkeypatch.setattr(watch, "_has_lost_leader", lambda: not looks.append(None))
     with contextlib.ExitStack() as serving:
         watch.heard = Heard(
             0, 0, peers=[[start_peer(kind, serving) for kind in host.split("+")] for host in peers.split()]
         )
-        waiting = asyncio.create_task(watch.wait(lambda: True))
+        waiting = asyncio.create_task(watch.wait())
         await until(lambda: waiting.done() or len(looks) > 2 * SILENT_LOOKS)
         assert waiting.cancel() != is_cut_off
+        assert "led " in peers or bool(renewals) != is_cut_off
 
 
 def test_a_leader_that_still_awaits_nodes_is_not_held_against_them(monkeypatch):
@@ -97,6 +101,42 @@ async def test_on_several_hosts_it_ends_its_work_after_long_without_any_leader(r
         watch.heard = Heard(
             0, 0, has_other_hosts=has_other_hosts, peers=[[start_peer("leaderless", serving)]]
         )
-        waiting = asyncio.create_task(watch.wait(lambda: True))
+        waiting = asyncio.create_task(watch.wait())
         await until(lambda: waiting.done() or len(looks) > 3)
         assert waiting.cancel() != has_other_hosts
+
+
+@pytest.mark.parametrize(
+    ("peer", "lone_host", "is_cut_off"),
+    [("leaderless", "10.0.0.1", False), ("silent", "127.0.0.1", False), ("silent", "10.0.0.1", True)],
+)
+@with_rig
+async def test_it_outlasts_the_slow_reboot_of_a_lone_controllers_host(rig, peer, lone_host, is_cut_off):
+    watch, looks = CutOffWatch(KEY, "127.0.0.2", bool), []
+    watch.note_answer(linux.boot_s() - 2 * LEADER_TIMEOUT_S)
+    watch._has_lost_leader = lambda: not looks.append(None)
+    with contextlib.ExitStack() as serving:
+        peers = [[start_peer(kind, serving)] for kind in (peer, "leaderless")]
+        watch.heard = Heard(0, 0, has_other_hosts=True, peers=peers, lone_host=lone_host)
+        waiting = asyncio.create_task(watch.wait())
+        await until(lambda: waiting.done() or len(looks) > 2 * SILENT_LOOKS)
+        assert waiting.cancel() != is_cut_off
+
+
+@pytest.mark.parametrize("has_evidence", [False, True])
+@with_rig
+async def test_on_several_hosts_only_evidence_renews_the_lease(rig, has_evidence):
+    wards = Wards(processes := Processes(), bool)
+    wards.guards_all, wards.lease_s = True, 3.0
+    wards.is_told.set()
+    await wards.prepare()
+    wards.renew(began := linux.boot_s())
+    wards.guard(process := processes.start(["sleep", "1000"]))
+    try:
+        while not process.ended.done() and linux.boot_s() < began + (5 if has_evidence else 60):
+            await asyncio.sleep(0.1)
+            if has_evidence:
+                wards.renew(linux.boot_s())
+        assert process.ended.done() != has_evidence
+    finally:
+        await processes.kill_all()

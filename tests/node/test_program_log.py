@@ -40,7 +40,7 @@ def test_a_plain_log_of_an_earlier_release_is_read(tmp_path):
 
 
 def test_only_ended_logs_make_room_for_a_new_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(program_log, "ENDED_FILES_KEPT", 0)
+    monkeypatch.setattr(program_log, "ENDED_JOBS_KEPT", 0)
     ended, running, new = (tmp_path / f"j{number}.0.out" for number in range(3))
     record(ended, bytes(25)), record(running, bytes(25))
     program_log.begin(new, {running, new})
@@ -155,3 +155,10 @@ def test_a_log_that_is_cut_anywhere_gives_a_start_of_its_output_and_says_so(tmp_
         kept = all_of(recorder)
         seen.add(kept + program_log.cut_line(path, len(kept)).data)
     assert seen == {start + program_log.CUT_LINE for start in (b"", b"one\n", b"one\ntwo\n")}
+
+
+def test_a_jobs_logs_count_as_one_however_many_steps_it_has(tmp_path, monkeypatch):
+    monkeypatch.setattr(program_log, "ENDED_JOBS_KEPT", 1)
+    for attempt in range(5):
+        program_log.begin(path := tmp_path / f"j1.{attempt}.out", {path})
+    assert len(os.listdir(tmp_path)) == 5

@@ -17,7 +17,16 @@ from drumline.control.config import ControllerConfig
 from drumline.errors import DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupOrder, BackupProgress, RunHistory
-from drumline.protocol.job_log_messages import KeyFound, LogFailed, LogOrder, LogOutcome, WriteLog, in_pieces
+from drumline.protocol.job_log_messages import (
+    CheckClaims,
+    ClaimsSeen,
+    KeyFound,
+    LogFailed,
+    LogOrder,
+    LogOutcome,
+    WriteLog,
+    in_pieces,
+)
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.node_messages import ArtifactPart, ListParts, Offer, ReadOffered
 from drumline.protocol.types import Artifact, NodeInfo
@@ -70,12 +79,20 @@ class Agent:
             return LogFiles(place, key)
 
         def carry_out(order: LogOrder) -> LogOutcome:
+            if isinstance(order, CheckClaims):
+                return ClaimsSeen(backup.claims())
             if not (backup.seal.key and isinstance(order, WriteLog) and order.files):
                 backup.check_id(order.backup_id)
                 backup.seal.find_key()
                 if isinstance(order, WriteLog):
                     backup.seal.keep_tokens()
-            return logs_under(backup.seal.require_key()).carry_out(order)
+            outcome = logs_under(backup.seal.require_key()).carry_out(order)
+            # A cluster that has written since this one was unlocked may have sealed the job's values.
+            if isinstance(outcome, KeyFound) and (
+                later := set(backup.seal.kept_tokens()) - set(self._tokens)
+            ):
+                outcome.old_tokens = [*self._tokens[1:], *sorted(later)]
+            return outcome
 
         while True:
             order = await leader.call(messages.NextLogOrder())
@@ -129,9 +146,16 @@ class Agent:
                     page = folders[start : (end := start + RUNS_PER_PAGE)]
                     runs = {folder: await self._do(backup.described_run, folder) for folder in page}
                     await leader.call(messages.AdoptRuns(runs, is_last=end >= len(folders)))
-            case messages.WriteKeys(keys):
+            case messages.WriteKeys(keys, are_all):
                 for key, exit_code in keys.items():
                     await self._do(backup.write_key, key, exit_code)
+                if are_all:
+                    await self._do(backup.note_keys_sealed)
+            case messages.WriteTokens():
+                await self._do(backup.seal.keep_tokens)
+            case messages.MarkLostLogs(works):
+                for key, work in works.items():
+                    await self._do(backup.note_lost_log, key, work)
             case messages.DeleteLogs(files):
                 for key, name in files:
                     await self._do(backup.delete_log_file, key, name)

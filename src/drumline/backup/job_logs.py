@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from drumline.backup.layout import Backup, LogFile
 from drumline.backup.places import Place
-from drumline.backup.series import SeriesFiles
 from drumline.control.machine.schema import CallRecord
 from drumline.protocol.job_log_messages import (
     ABANDONED,
@@ -18,18 +17,21 @@ from drumline.protocol.job_log_messages import (
     KeyFound,
     KeyKept,
     KeyLost,
+    KeyOrder,
     LogAhead,
-    LogOrder,
     LogOutcome,
     LogWritten,
     SeriesPlace,
     TakeKey,
     WriteLog,
+    WriteSeries,
     in_pieces,
     log_secret,
 )
 from drumline.system import encryption
 from drumline.system.encryption import OLD_TOKEN_VARIABLE
+
+_OTHER_WORK = "it has another program, series or arguments"
 
 
 class LogFiles:
@@ -41,13 +43,16 @@ class LogFiles:
     def __init__(self, place: Place, recovery_key: bytes) -> None:
         self._place, self._backup, self._secret = place, Backup(place), log_secret(recovery_key)
         self._backup.seal.key = recovery_key
-        self._series = SeriesFiles(place, self._backup, self._secret)
+        self._series = self._backup.series()
 
-    def carry_out(self, order: LogOrder) -> LogOutcome:
+    def carry_out(self, order: KeyOrder | WriteSeries) -> LogOutcome:
         self._backup.check_id(order.backup_id)  # Or it would write below a mount that has gone.
+        if isinstance(order, WriteSeries):
+            self._arrange(order.series, order.known, {})
+            return KeyKept()
         if isinstance(order, CheckKey):
             newest = max(self._files(order), default=None)
-            is_lost = newest.cluster != order.cluster if newest else self._finished(order)
+            is_lost = _is_rival(order, newest) if newest else self._finished(order)
             return KeyLost() if is_lost else KeyKept()
         outcome = self._take(order) if isinstance(order, TakeKey) else self._write(order)
         self._backup.check_id(order.backup_id)
@@ -55,43 +60,60 @@ class LogFiles:
 
     def _take(self, order: TakeKey) -> KeyFound:
         found = self._find(order)
-        if found.finished or (found.problem and not found.is_own):  # Then its job is left alone.
+        # Then its job is left alone. Its own cluster can write a damaged log again.
+        if found.finished or (found.problem and not found.is_own) or found.problem == _OTHER_WORK:
             return found
-        if order.place and (behind := self._join_series(order, order.place)):
-            return KeyFound(behind=behind)
-        self._claim(order)
-        return self._find(order)
+        series, is_behind = self._join_series(order, order.place) if order.place else ({}, False)
+        if not is_behind:
+            self._claim(order)
+        found = KeyFound(is_behind=True) if is_behind else self._find(order)
+        found.series, related = series, {*series, *(order.place.known if order.place else ())}
+        for name, code in self._backup.finished_keys().items() if related else ():
+            if code is not None and name.partition("-")[0] in related:
+                found.finished.append(name)
+                found.exit_codes |= {name: code} if code else {}
+        return found
 
     def _claim(self, order: TakeKey) -> None:
         number = max((each.claim for each in self._files(order)), default=0) + 1
         self._place.write(LogFile(number, order.cluster, order.work).path(order.key), b"")
 
-    def _join_series(self, order: TakeKey, place: SeriesPlace) -> list[str]:
-        """Returns the names of the keys that forbid it. It gets its place behind them even so."""
-        entries = self._series.open_keys(place.series)
-        self._series.join(place, order.key)
-        ahead = takewhile(lambda key: key != order.key, entries)
-        if stuck := [key for key in ahead if key not in (*place.passable, *place.abandon)]:
-            return [self._series.name_in(entries[key]) for key in stuck]
-        for key in entries.keys() & set(place.abandon) - set(place.passable):
+    def _join_series(self, order: TakeKey, place: SeriesPlace) -> tuple[dict[str, str], bool]:
+        """Returns its open keys, and whether some forbid this one. It gets its place behind them even so."""
+        keys = self._arrange(place.series, place.known, {order.key: place.name})
+        ahead = takewhile(lambda key: key != order.key, keys)
+        if any(key not in (*place.passable, *place.abandon) for key in ahead):
+            return keys, True
+        for key in keys.keys() & set(place.abandon) - set(place.passable):
             self._claim(replace(order, key=key))  # It ends that job, if another cluster is running it.
             self._backup.write_key(f"{key}-{ABANDONED}")
-        return []
+        return keys, False
+
+    def _arrange(self, series: str, known: dict[str, str], own: dict[str, str]) -> dict[str, str]:
+        finished = self._backup.finished_keys().items()
+        closed = {name.partition("-")[0] for name, code in finished if code is not None}
+        return self._series.arrange(series, known, own, closed)
 
     def _find(self, order: TakeKey) -> KeyFound:
-        chain = list(_chain(files := self._files(order)))
+        chain = list(_chain(files := self._files(order, with_marks=True)))
         if finished := self._finished(order):  # After the listing, since a log goes once its key is there.
             if None in finished.values():
-                return KeyFound(problem=f"{self._place.url}/keys/{min(finished)} is damaged")
+                return KeyFound(
+                    problem=f"{self._place.url}/keys/{min(finished)} is damaged, or no cluster wrote it"
+                )
             return KeyFound(
                 list(finished), exit_codes={name: code for name, code in finished.items() if code}
             )
         if not chain:
             is_begun = any(each.round for each in files)
-            return KeyFound(problem="its cluster was lost before its log was whole" if is_begun else None)
+            return KeyFound(
+                problem="its log is in an earlier backup, or its cluster was lost before its log was whole"
+                if is_begun
+                else None
+            )
         found = KeyFound(writer=chain[-1].writer, is_own=chain[-1].cluster == order.cluster)
         if chain[-1].work != order.work:
-            found.problem = "it has another program, series or arguments"
+            found.problem = _OTHER_WORK
         elif [each.number for each in chain] != list(range(len(chain))):
             found.problem = f"its log in {self._place.url}/jobs/{order.key} has lost a file"
         else:
@@ -104,7 +126,7 @@ class LogFiles:
                 )
         return found
 
-    def _read(self, order: LogOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
+    def _read(self, order: KeyOrder, chain: list[LogFile], old_secret: bytes = b"") -> dict[str, bytes]:
         records: dict[str, bytes | None] = {}
         for opened in self._opened(
             [file.path(order.key) for file in chain], [self._secret, *old_secret.split()]
@@ -133,9 +155,12 @@ class LogFiles:
         if _is_passed(order, before) or (not order.files and self._finished(order)):
             return KeyLost()
         last = max(before, default=LogFile(1, order.cluster, order.work))
+        if order.place:  # The backup may be newer than the job.
+            self._arrange(order.place.series, order.place.known, {})
         if not order.files:
-            if order.place:  # The backup may be newer than the job.
-                self._series.join(order.place, order.key)
+            # The backup has been put back, or under 0.8.0 a `submit` that was refused has left a claim.
+            if (last.cluster, last.work) != (order.cluster, order.work):
+                last = LogFile(last.claim + 1, order.cluster, order.work)
             file = last._replace(term=order.term, round=last.round + 1, number=0, runs=order.runs)
         elif _names(_chain(before)) == order.files and last.name in order.files:
             file = last._replace(number=last.number + 1, runs=order.runs)
@@ -180,11 +205,16 @@ class LogFiles:
         self._place.write(file.path(order.key), sealed)
         return {file.name: len(sealed)}
 
-    def _files(self, order: LogOrder) -> dict[LogFile, int]:
+    def _files(self, order: KeyOrder, with_marks: bool = False) -> dict[LogFile, int]:
+        """The mark of a lost log has the claim 0, and keeps no cluster that has the log from writing it."""
         sizes = self._place.sizes(f"jobs/{order.key}")
-        return {file: size for name, size in sizes.items() if (file := LogFile.named(name))}
+        return {
+            file: size
+            for name, size in sizes.items()
+            if (file := LogFile.named(name)) and (file.claim or with_marks)
+        }
 
-    def _finished(self, order: LogOrder) -> dict[str, int | None]:
+    def _finished(self, order: KeyOrder) -> dict[str, int | None]:
         return self._backup.finished_keys(order.key)
 
 
@@ -204,7 +234,11 @@ def _names(files: dict[LogFile, int]) -> dict[str, int]:
     return {file.name: size for file, size in files.items()}
 
 
+def _is_rival(order: WriteLog | CheckKey, file: LogFile) -> bool:
+    return file.cluster != order.cluster and file.writer != order.follows
+
+
 def _is_passed(order: WriteLog, files: dict[LogFile, int]) -> bool:
-    if files and ((last := max(files)).cluster != order.cluster or last.term > order.term):
+    if (last := max(files, default=None)) and last.cluster == order.cluster and last.term > order.term:
         return True
-    return any(each.cluster != order.cluster and each.writer != order.follows for each in _chain(files))
+    return any(_is_rival(order, each) for each in [*_chain(files), *filter(None, [last])])

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from drumline.backup.places import Place
 from drumline.backup.seal import FORMAT_MARK, Seal
+from drumline.backup.series import SeriesFiles
 from drumline.errors import DataLostError, Error
 from drumline.protocol.backup_messages import (
     UNCLAIMED,
@@ -25,6 +26,7 @@ from drumline.protocol.backup_messages import (
     RunOutcome,
     RunVersion,
 )
+from drumline.protocol.job_log_messages import log_secret
 from drumline.protocol.status_messages import GangProgress
 from drumline.storage.artifact_client import digest_of
 from drumline.system.durable import Versioned
@@ -41,6 +43,7 @@ _PACK = re.compile(r"pack-\d+")
 _RANK = re.compile(r"rank-(\d+\.\d+)")
 _DELETED = re.compile(r"r(\d+)\.cluster(\d+)")
 _LOG_FILE = re.compile(r"(\d+)-(\w+)-([0-9a-f]{24})(?:\.term(\d+)\.round(\d+)\.part(-1|\d+)\.r(\d+))?")
+_SEALED_KEYS = "sealed"
 _BEGUN, _UNFINISHED = "begun", "unfinished"
 _OWN_FILE = re.compile(rf"(pack-\d+|run-\d+|{_RANK.pattern}|{_BEGUN}|{_UNFINISHED})(\.new)?")
 
@@ -101,6 +104,7 @@ class Backup:
         self._place, self.seal = place, Seal(place, tokens)
         self._sound_sizes: dict[str, int] = {}  # Of the descriptions that were read, by path.
         self._exit_codes: dict[tuple[str, int], int] = {}  # Of the keys that were read, by name and size.
+        self._series: dict[bytes, SeriesFiles] = {}  # By recovery key.
 
     def claims(self) -> list[tuple[int, str]]:
         claims = [claim for name in self._place.sizes("clusters") if (claim := CLAIM.fullmatch(name))]
@@ -117,6 +121,7 @@ class Backup:
         self.seal.begin(show_key)
         self.seal.keep_tokens()
         self._place.write(FORMAT_MARK, b"")
+        self.note_keys_sealed()
         self.write_id(secrets.token_hex(16))
 
     def write_id(self, id: str) -> None:
@@ -152,23 +157,35 @@ class Backup:
             (int(m[1]), int(m[2])) for name in self._place.sizes("deleted") if (m := _DELETED.fullmatch(name))
         ]
         logs: dict[str, dict[str, int]] = {}
+        newest: dict[str, LogFile] = {}
         last_run = 0
         for path, size in self._place.sizes("jobs").items():
             key, _, name = path.partition("/")
             if file := LogFile.named(name):
                 logs.setdefault(key, {})[name], last_run = size, max(last_run, file.runs)
-        keys, ids = self.finished_keys(), self._ids()
+                if file.round:
+                    newest[key] = max(newest.get(key, file), file)
+        series = self.series().listing()
+        key_files, ids = self._place.sizes("keys"), self._ids()
+        keys = self._exit_codes_in(key_files)
         sound = {name: code for name, code in keys.items() if code is not None}
         codes = {name: code for name, code in sound.items() if code}
         claims = self.claims()  # Last, so that they include the writer of every listed copy.
         id = min(ids, default=_id_of_older_backup(claims, copies))
-        return BackupListing(claims, copies, deleted, set(sound), id, not ids, logs, last_run, codes)
+        begun = {key: (file.cluster.partition("_")[0], file.work) for key, file in newest.items()}
+        of_jobs = logs, last_run, codes, series, begun, _SEALED_KEYS not in key_files
+        return BackupListing(claims, copies, deleted, set(sound), id, not ids, *of_jobs)
+
+    def series(self) -> SeriesFiles:
+        secret = log_secret(self.seal.key or b"")
+        return self._series.setdefault(secret, SeriesFiles(self._place, secret))
 
     def checked_listing(self) -> BackupListing:
         """Raises unless the backup is sealed under a key of this cluster, or the place holds none."""
         if (listing := self.listing()).id:
             self.seal.check_usable()
             self.seal.mend()
+            return replace(listing, lacks_tokens=bool(self.seal.unkept_tokens()))
         return listing
 
     def id(self) -> str:
@@ -182,10 +199,23 @@ class Backup:
         return list(filter(_ID.fullmatch, self._place.sizes("id")))
 
     def finished_keys(self, prefix: str = "") -> dict[str, int | None]:
-        """Each with its exit code, or None if its file is damaged. 0.8.0 wrote empty ones."""
-        sizes = self._place.sizes("keys")
+        """Each with its exit code, or None if its file is damaged."""
+        return self._exit_codes_in(self._place.sizes("keys"), prefix)
+
+    def _exit_codes_in(self, sizes: dict[str, int], prefix: str = "") -> dict[str, int | None]:
+        """0.8.0 wrote empty files."""
         names = (name for name in sizes if name.startswith(prefix) and _KEY.fullmatch(name))
-        return {name: self._exit_code(name, sizes[name]) if sizes[name] else 0 for name in names}
+        may_be_empty = _SEALED_KEYS not in sizes
+        return {
+            name: 0 if may_be_empty and not sizes[name] else self._exit_code(name, sizes[name])
+            for name in names
+        }
+
+    def note_keys_sealed(self) -> None:
+        self._place.write(f"keys/{_SEALED_KEYS}", b"")
+
+    def note_lost_log(self, key: str, work: str) -> None:
+        self._place.write(LogFile(0, "lost", work, round=1, number=-1).path(key), b"")
 
     def _exit_code(self, name: str, size: int) -> int | None:
         if (name, size) not in self._exit_codes:

@@ -113,11 +113,17 @@ class Seal:
 
     def keep_tokens(self) -> None:
         """Before anything is written that may need one, so that the recovery key alone opens all."""
+        for name, token in self.unkept_tokens().items():
+            self.write(f"seal/{name}", token)
+
+    def unkept_tokens(self) -> dict[str, bytes]:
         key, names = self.require_key(), self._place.sizes("seal")
-        for token in self._tokens:
-            name = _name_of(token, key)
-            if name not in names or self.read(f"seal/{name}") != token:
-                self.write(f"seal/{name}", token)
+        own = {_name_of(token, key): token for token in self._tokens}
+        return {
+            name: token
+            for name, token in own.items()
+            if name not in names or self.read(f"seal/{name}") != token
+        }
 
     def take_over_tokens(self, old_keys: Sequence[bytes]) -> None:
         """Those that were kept under the backup's earlier keys."""
@@ -132,6 +138,10 @@ class Seal:
         if any(recovery_key(each) == key and _name_of(each, key) not in self._names for each in self._tokens):
             with contextlib.suppress(OSError):
                 self.keep_tokens()
+
+    def damaged_tokens(self) -> list[str]:
+        paths = (f"seal/{name}" for name in filter(_TOKEN.fullmatch, self._place.sizes("seal")))
+        return [path for path in paths if not self.read(path)]
 
     def kept_tokens(self) -> list[bytes]:
         names = sorted(filter(_TOKEN.fullmatch, self._place.sizes("seal")))

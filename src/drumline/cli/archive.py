@@ -7,6 +7,7 @@ import zipfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from drumline.cli.output import note
 from drumline.errors import InputError
 
 MAX_BYTES = 64 * 2**20
@@ -39,12 +40,11 @@ def pack(script: Path, extras: Sequence[Path]) -> bytes:
 
 def _files(script: Path, extras: Sequence[Path]) -> Iterator[Path]:
     root = script.parent
-    for extra in extras:
-        path = Path(os.path.abspath(extra))
-        path = path.parent.resolve() / path.name
+    named = [path.parent.resolve() / path.name for path in map(Path, map(os.path.abspath, extras))]
+    for extra, path in zip(extras, named, strict=True):
         if not path.exists() or not path.is_relative_to(root):
             raise InputError(f"cannot include {extra}: it must be a file or folder inside {root}")
-        yield from _walk(path, is_included=True) if path.is_dir() else [path]
+        yield from _walk(path, named) if path.is_dir() else [path]
 
     # A folder without __init__.py may be a package or a million data files, so it needs an import naming it.
     folders = {path.name: path for path in root.iterdir() if path.name.isidentifier() and os.path.isdir(path)}
@@ -66,8 +66,10 @@ def _is_readable(path: Path) -> bool:
     return path.is_file() and os.access(path, os.R_OK)
 
 
-def _walk(folder: Path, is_included: bool = False) -> Iterator[Path]:
-    """An included folder is sent whole, but for what tools keep in it, or else refused."""
+def _walk(folder: Path, named: Sequence[Path] = ()) -> Iterator[Path]:
+    """An included folder is sent whole or else refused, but for what tools keep in it and hidden folders."""
+
+    is_included = folder in named
 
     def refuse(error: OSError) -> None:
         if is_included:
@@ -76,13 +78,15 @@ def _walk(folder: Path, is_included: bool = False) -> Iterator[Path]:
     for parent, children, names in os.walk(folder, onerror=refuse, followlinks=True):
         above = (each for each in Path(parent).parents if each.is_relative_to(folder))
         is_circle = any(each.samefile(parent) for each in above)
-        if is_circle or (parent != str(folder) and TOOLS_MARKERS.intersection(names)):
+        if is_circle:
             children.clear()
             continue
-        children[:] = sorted(
-            name
-            for name in children
-            if name not in TOOLS_FOLDERS and (is_included or not name.startswith("."))
-        )
+        children[:] = sorted(set(children) - TOOLS_FOLDERS)
+        for path in [Path(parent, name) for name in children]:
+            # Hidden folders often hold secrets, as `.aws` does.
+            if path.name.startswith(".") or any(os.path.exists(path / each) for each in TOOLS_MARKERS):
+                children.remove(path.name)
+                if is_included and path not in named:
+                    note(f"drumline: {path} is hidden or a tool's, so it is sent only if --include names it")
         paths = (Path(parent, name) for name in sorted(names))
         yield from filter(Path.is_file if is_included else _is_readable, paths)

@@ -79,6 +79,11 @@ def unlock(place: Where, dir: Dir = None) -> None:
         raise LaunchError(f"{found.url} holds no backup that this recovery key opens")
     with folder.locked():
         folder.keep_old_tokens([*seal.kept_tokens(), key])
+    if damaged := seal.damaged_tokens():
+        raise LaunchError(
+            f"{found.url}/{damaged[0]} is damaged. {folder.old_tokens_file} now opens the backup's models, "
+            "but a retry or a resume may need the token that was in that file"
+        )
     print(f"{folder.old_tokens_file} now opens {found.url}. Copy it to each other host before it starts.")
 
 

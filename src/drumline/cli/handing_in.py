@@ -1,6 +1,7 @@
 """Gives a submitted program to the cluster, and waits for nodes if it has too few to keep one."""
 
 import asyncio
+import contextlib
 import time
 
 from msgspec.structs import replace
@@ -8,7 +9,14 @@ from msgspec.structs import replace
 from drumline.cli.common import ClusterClient
 from drumline.cli.output import note
 from drumline.errors import ClusterUnavailableError
-from drumline.protocol.control_messages import NODE_RETURN_S, ListNodes, Submit, TooFewHoldersError
+from drumline.protocol.control_messages import (
+    NODE_RETURN_S,
+    EarlierKeyWaitsError,
+    KeepPlace,
+    ListNodes,
+    Submit,
+    TooFewHoldersError,
+)
 from drumline.protocol.growth import wanting_slots
 from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.node_messages import ArtifactPart
@@ -40,6 +48,11 @@ async def hand_in(
                 except TooFewHoldersError as error:
                     lack, tried = str(error), nodes
                     continue
+                except EarlierKeyWaitsError as error:
+                    lack = str(error)
+            if request.program.series:
+                with contextlib.suppress(ClusterUnavailableError):  # The next round tries again.
+                    await client.ask(KeepPlace(request))
             if left_s <= 0 or given_up.is_set():
                 raise NoNodesError(f"{lack}, after {patience_s:g} s of waiting for nodes")
             if lack != told:

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import os
 import re
+import select
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -37,8 +39,9 @@ from drumline.protocol.status_messages import GetStatus
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
+from drumline.system import linux
 
-JOIN_S, STOP_S, POLL_S = 300.0, 60.0, 0.2
+JOIN_S, STOP_S, POLL_S, FIRST_LOOK_S = 300.0, 60.0, 0.2, 20.0
 _MAY_REMOVE = b"the checkpoints may go\n"  # The last word to each node, if no named run needs them.
 # They describe the nodes' own step, and libraries would take them for the program's rank.
 _OF_STEP = re.compile(
@@ -105,7 +108,14 @@ def slurm(
                 controller = start_controller()
 
         nodes = children.start(
-            [*_srun(count), *_DRUMLINE, "slurm-node", *_options(scratch=scratch, slots=slots, memory=memory)],
+            [
+                *_srun(count),
+                *_DRUMLINE,
+                "slurm-node",
+                *_options(
+                    scratch=scratch, slots=slots, memory=memory, first=os.environ.get("SLURMD_NODENAME")
+                ),
+            ],
             stdin=subprocess.PIPE,
         )
         asyncio.run(_await_nodes(count, children, {"the controller": controller, "srun": nodes}))
@@ -143,7 +153,7 @@ def _sync() -> list[str]:
     ]
 
 
-def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = None) -> None:
+def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = None, first: str = "") -> None:
     """Keep a node with this task's share of the machine, until its input closes or has a last word."""
     cores = int(os.environ["SLURM_CPUS_ON_NODE"])
     megabytes = int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or cores * int(
@@ -167,8 +177,26 @@ def slurm_node(scratch: Scratch = None, slots: Slots = None, memory: Memory = No
             if not (node := os.fork()):
                 home = ClusterFolder(folder)
                 hosts.become_node(home, controllers, sizing, id, None, None, is_task=True, is_stable=is_first)
+            with open(linux.pidfd_open(node), "rb", 0) as ending:
+                while not select.select([ending], [], [], FIRST_LOOK_S)[0]:
+                    _requeue_without(first, controllers)
             code = os.waitstatus_to_exitcode(os.waitpid(node, 0)[1])
     raise typer.Exit(int(code != 0))
+
+
+def _requeue_without(first: str, controller: str) -> None:
+    """With --no-kill, Slurm keeps a job whose script's machine is lost. It is asked only after a silence."""
+    with contextlib.suppress(OSError):
+        socket.create_connection(split_address(controller), FIRST_LOOK_S).close()
+        return
+    with contextlib.suppress(OSError):
+        asked = subprocess.run(
+            ["sinfo", "--noheader", f"--nodes={first}", "--format=%T"], capture_output=True
+        )
+        if first and asked.stdout.startswith(b"down"):
+            job = os.environ["SLURM_JOB_ID"]
+            if subprocess.call(["scontrol", "requeue", job]):  # It may not be, or another node has done it.
+                subprocess.call(["scancel", "--state=RUNNING", job])
 
 
 def _say_from_handler(text: str) -> None:

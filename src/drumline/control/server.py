@@ -24,7 +24,7 @@ from drumline.control.machine import effects
 from drumline.control.machine.controller import TICK_S, Controller
 from drumline.control.machine.effects import Input, Refuse, Reply, Write
 from drumline.control.records.interface import Records, Term, TermLostError
-from drumline.control.records.sealed import opened, sealed
+from drumline.control.records.sealed import open_all, sealed
 from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol import (
     backup_messages,
@@ -135,10 +135,18 @@ class ControllerServer:
             link.on_close(partial(self._closed, peer))
         self._feed(effects.Received(effects.RequestId(peer, call_id), request))
 
-    async def _lead(self, term: Term) -> None:
-        stored, lone = opened(await term.load(), self._tokens), not self._config.peers
-        nonce = secrets.token_hex(8)
+    def _new_machine(self, term: Term, stored: dict[str, bytes]) -> Controller:
+        open_all(stored, self._tokens)
+        lone, nonce = not self._config.peers, secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
+        stored.clear()
+        return machine
+
+    async def _lead(self, term: Term) -> None:
+        # On a thread, since the other controllers must hear from this one however many records there are.
+        machine = await asyncio.to_thread(self._new_machine, term, await term.load())
+        if not self._config.peers:
+            machine.lead_alone_on(split_address(self._config.address)[0])
         machine.board.controllers = self._controllers
         machine.see_neighbours_with(is_held_up)
         machine.see_links_with(lambda peer: peer in self._links and self._links[peer].crosses_link)

@@ -143,6 +143,7 @@ class NodeDaemon:
         )
         self._drivers.on_done = self._drop_scratch
         self._cut_off = CutOffWatch(key, self._advertise, membership.reaches_most_controllers)
+        self._cut_off.renew = self._wards.renew
         self._watching: asyncio.Task[None] | None = None
         self._usage = Usage(folder.path)
         self._profiler = Profiler(self._processes, self._workers, self._drivers)
@@ -273,7 +274,7 @@ class NodeDaemon:
     async def _end_work_if_cut_off(self) -> None:
         """Each end is reported as any kill is, in case no leader has started a successor."""
         while True:
-            await self._cut_off.wait(lambda: bool(self._replaceable()))
+            await self._cut_off.wait()
             for process in self._replaceable():
                 log.warning("ending process %d, since this node is cut off", process.pid)
                 process.kill()

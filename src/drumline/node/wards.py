@@ -20,9 +20,10 @@ _WARDEN = "drumline.node.warden"
 
 
 class Wards:
-    """The lease is renewed while the node runs, leader or none, so only a node that stands still loses it.
+    """On several hosts the lease is renewed only on evidence that no leader has replaced the node.
 
-    One that has nearly lost it may have been replaced, so it first gives a leader time to say so.
+    On one, the leader ends what it replaces, so only a node that stands still loses its lease. One that has
+    nearly lost it first gives a leader time to say whether it has been replaced.
     """
 
     def __init__(self, processes: Processes, is_on_probation: Callable[[], bool]) -> None:
@@ -53,7 +54,7 @@ class Wards:
             if not await self._loop.sock_recv(ours, MAX_MESSAGE_BYTES):
                 raise OSError("its warden did not start; see the node's log")
             self._warden, self._needed_at = (warden, ours), self._loop.time()
-            self._alive_at = linux.boot_s()
+            self._vouch(linux.boot_s())
             self._keep(warden, ours)
 
     def open_link(self, cleanup: contextlib.ExitStack) -> list[socket.socket]:
@@ -75,7 +76,7 @@ class Wards:
             os.close(theirs)  # If it was not sent, this kills the process.
 
     def renew(self, as_of: float) -> None:
-        """From any thread. Takes a moment of `boot_s` after which a leader counted the node as alive."""
+        """From any thread. Takes a moment of `boot_s` at which no leader had replaced the node."""
         self._alive_at = max(self._alive_at, as_of)
         with self._closing, contextlib.suppress(OSError):
             if warden := self._warden:
@@ -95,13 +96,17 @@ class Wards:
         if (now := linux.boot_s()) - self._kept_at > 2 * WARD_RENEWAL_S or self._is_on_probation():
             self._prompt_since = now
         elif now - self._prompt_since >= REJOIN_S:
-            self._alive_at = now
+            self._vouch(now)
         self._kept_at = now
         with contextlib.suppress(OSError):  # It has just ended.
             self._renew(link)
         self._loop.call_later(WARD_RENEWAL_S, self._keep, warden, link)
 
+    def _vouch(self, now: float) -> None:
+        if not self.guards_all:
+            self._alive_at = now
+
     def _renew(self, link: socket.socket, lifelines: Sequence[int] = (), pid: int = 0) -> None:
         if self._alive_at + self.lease_s - (now := linux.boot_s()) > DOUBT_S:
-            self._alive_at = now
+            self._vouch(now)
         socket.send_fds(link, [f"{self._alive_at + self.lease_s} {pid}".encode()], lifelines)

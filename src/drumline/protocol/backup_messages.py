@@ -44,6 +44,12 @@ class BackupListing(Struct, frozen=True):
     logs: dict[str, dict[str, int]] = {}  # The files of unfinished jobs, with their sizes, by key.
     last_logged_run: int = 0  # No log holds a higher id.
     exit_codes: dict[str, int] = {}  # Of the finished keys whose jobs did not exit with 0.
+    series: dict[str, dict[str, str]] = {}  # Each one's keys, as in `SeriesPlace`.
+    begun: dict[
+        str, tuple[str, str]
+    ] = {}  # For each key with a log: the cluster that wrote it, and its work.
+    has_plain_keys: bool = False  # An empty file still counts as a finished key, as 0.8.0 wrote them.
+    lacks_tokens: bool = False  # Of this cluster.
 
 
 class RunOutcome(Struct, frozen=True):
@@ -121,6 +127,15 @@ class CheckCopy(Struct, tag=True):
 
 class WriteKeys(Struct, tag=True):
     keys: dict[str, int]  # Each with its exit code.
+    are_all: bool = False  # From then on, only sealed ones count.
+
+
+class WriteTokens(Struct, tag=True):
+    pass
+
+
+class MarkLostLogs(Struct, tag=True):
+    keys: dict[str, str]  # Each with its work.
 
 
 class DeleteLogs(Struct, tag=True):
@@ -143,6 +158,8 @@ BackupOrder = (
     | RankCopy
     | WriteId
     | DeleteLogs
+    | WriteTokens
+    | MarkLostLogs
 )
 WITHOUT_LISTING = WriteCopy, CheckCopy  # These may follow each other on one listing.
 

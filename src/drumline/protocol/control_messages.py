@@ -128,6 +128,7 @@ class Heard(Struct, array_like=True):
     deeds: int = 0  # For the `Witness`.
     peers: list[list[str]] = []  # By host: the nodes to ask if the leader falls silent.
     awaits_nodes: bool = False  # The leader is new, and some have yet to report.
+    lone_host: str = ""  # The leader's, if it is the only controller.
 
 
 class Heartbeat(Request[Heard], id=102):
@@ -516,6 +517,16 @@ class Submit(Request[str], id=124):
     abandon: list[str] = []  # Unfinished keys of its series.
     due_at: float | None = None  # Seconds since 1970.
     notify: str = ""  # A URL, and a secret.
+
+
+class KeepPlace(Request[None], id=192):
+    """From a `submit` in a series, twice a second while it waits. If it gives up, the key is stuck."""
+
+    submit: Submit
+
+
+class EarlierKeyWaitsError(Error):
+    """Answers a `Submit` behind a key for which `KeepPlace` is being repeated."""
 
 
 class GetLibraries(Request[Libraries | None], id=160):

@@ -39,6 +39,17 @@ class SeriesPlace(Struct):
     name: str  # Of its own key.
     passable: list[str] = []  # Those that it may follow although the backup has them as open.
     abandon: list[str] = []
+    known: dict[str, str] = {}  # The open keys that the records have, in their order, with their names.
+
+
+class CheckClaims(Struct, tag=True):
+    """See whether another cluster has taken the backup over."""
+
+
+class WriteSeries(Struct, tag=True):
+    backup_id: str
+    series: str
+    known: dict[str, str]  # As in `SeriesPlace`.
 
 
 class _LogOrder(Struct, tag=True):
@@ -58,6 +69,8 @@ class TakeKey(_LogOrder):
 class CheckKey(_LogOrder):
     """See whether another cluster has claimed it."""
 
+    follows: str = ""  # As in `WriteLog`.
+
 
 class WriteLog(_LogOrder):
     term: int
@@ -70,12 +83,14 @@ class WriteLog(_LogOrder):
 
 
 class KeyFound(Struct, tag=True):
-    finished: list[str] = []  # Its names among the finished keys.
+    finished: list[str] = []  # Its names among the finished keys, and those of its series' keys.
     records: dict[str, bytes] = {}
     writer: str = ""  # Of the log, if there is one.
     is_own: bool = False
     problem: str | None = None  # Why no job can go on from that log.
-    behind: list[str] = []  # The unfinished keys before it in its series. With any, it only has its place.
+    series: dict[str, str] = {}  # Its open keys, as in `SeriesPlace`.
+    old_tokens: list[bytes] = []  # All that the backup and the agent have, if the backup has any more.
+    is_behind: bool = False  # Some of those forbid it, so it only has its place.
     exit_codes: dict[str, int] = {}  # As in `BackupListing`.
 
 
@@ -91,6 +106,10 @@ class LogAhead(Struct, tag=True):
     """It has a call that the controller's records lack, and is left as it is."""
 
 
+class ClaimsSeen(Struct, tag=True):
+    claims: list[tuple[int, str]]
+
+
 class KeyKept(Struct, tag=True):
     pass
 
@@ -99,5 +118,6 @@ class LogFailed(Struct, tag=True):
     problem: str
 
 
-LogOrder = TakeKey | CheckKey | WriteLog
-LogOutcome = KeyFound | LogWritten | KeyLost | KeyKept | LogAhead | LogFailed
+KeyOrder = TakeKey | CheckKey | WriteLog
+LogOrder = KeyOrder | WriteSeries | CheckClaims
+LogOutcome = KeyFound | ClaimsSeen | LogWritten | KeyLost | KeyKept | LogAhead | LogFailed

@@ -17,6 +17,7 @@ PING_INTERVAL_S = 0.5
 PING_TIMEOUT_S = 1.5
 RETRY_INTERVAL_S = 0.1
 LEADER_TIMEOUT_S = 120.0
+LONE_REBOOT_S = 900.0  # In place of that, for a node that misses nothing but a lone controller's host.
 
 Ping = asyncio.Future[Leader] | None  # On a connection that may be broken.
 

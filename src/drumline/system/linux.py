@@ -131,6 +131,12 @@ class KillTimer:
         _checked(self._timers.timer_delete(self._id))
 
 
+def reserve_blocks(fd: int, offset: int, length: int) -> None:
+    """They belong to the file, whose size stays as it is."""
+    keep_size = 1
+    _checked(_libc.fallocate(fd, keep_size, ctypes.c_int64(offset), ctypes.c_int64(length)))
+
+
 def adopt_orphans() -> None:
     """Become the parent of any descendant whose own parent ends. This lasts across `exec`."""
     _libc.prctl(_PR_SET_CHILD_SUBREAPER, *map(ctypes.c_ulong, (1, 0, 0, 0)))

@@ -4,7 +4,14 @@ from msgspec.structs import replace
 
 from drumline.control.backup.backups import NO_JOB
 from drumline.control.machine import schema
-from drumline.control.machine.schema import CallRecord, JobRecord, ProgressRecord, RunRecord, number_of
+from drumline.control.machine.schema import (
+    CallRecord,
+    JobRecord,
+    ProgressRecord,
+    RunRecord,
+    is_run_id,
+    number_of,
+)
 from drumline.control.machine.state import ClusterState
 from drumline.errors import Error
 from drumline.protocol.job_log_messages import KeyFound
@@ -23,12 +30,20 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
     (logged,), runs = schema.load(found.records, JobRecord), schema.load(found.records, RunRecord)
     if own and own.record.nonce != logged.nonce and state.calls.indices(own.record.id):
         raise _refusal(key, f"job {own.record.id} of this cluster has done other work under that key")
+    calls = schema.load(found.records, CallRecord)
+    if own and _has_gone_past(state, own.record, logged, calls):  # The backup has been put back.
+        own.record.follows = found.writer
+        return state.outbox.save(own.record)
     for run in runs:
+        if run.id in state.runs.all and not _present_record(state, run):
+            raise _refusal(key, f"this cluster has given the id of its run {run.id} to another run")
         if _was_superseded(state, run):
             raise _refusal(key, f"its finished run {run.id} of {run.name!r} is no longer in the backup")
 
     id = own.record.id if own else state.jobs.new_id()
-    state.calls.adopt(id, schema.load(found.records, CallRecord))
+    state.cluster.runs = max([state.cluster.runs, *(number_of(run.id) for run in runs if is_run_id(run.id))])
+    state.outbox.save(state.cluster)
+    state.calls.adopt(id, calls)
     outcomes = {each.id: each.progress for each in schema.load(found.records, ProgressRecord)}
     for run in runs:
         if not (record := _present_record(state, run)):  # Its call begins a new run, as after a deletion.
@@ -45,10 +60,18 @@ def adopt_job(state: ClusterState, key: str, program: Program, found: KeyFound) 
             record.error, record.cause, record.cancelled = run.error, run.cause, run.cancelled
         state.outbox.save(record)
     job = replace(logged, id=id, program=replace(program, variables={}), incarnation=None)
-    job.follows = found.writer
+    job.follows, job.epoch = found.writer, state.cluster.epoch
     if job.state == "running":  # It may have gone on until now.
         job.state, job.error, job.ended_at = "failed", "its cluster was lost", state.events.wall_clock()
-    state.jobs.adopt(job)  # Last, since a crash may keep only the first writes.
+    state.jobs.adopt(job)  # Late, since a crash may keep only the first writes.
+    state.keys.note_adopted(key)
+
+
+def _has_gone_past(state: ClusterState, own: JobRecord, logged: JobRecord, calls: list[CallRecord]) -> bool:
+    """Whether a later attempt here has all that the log has. An empty note is a body that has been freed."""
+    notes = {each.index: each.note for each in state.calls.of_job(own.id)}
+    is_later = own.nonce == logged.nonce and own.attempt > logged.attempt and not own.may_lack_calls
+    return is_later and all(notes.get(each.index) in (each.note, b"") for each in calls)
 
 
 def _present_record(state: ClusterState, run: RunRecord) -> RunRecord | None:

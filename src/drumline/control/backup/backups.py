@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from drumline.control.backup.claim import ADVICE, Adoptions, Claim, new_record, recognise, with_lost_id
 from drumline.control.backup.contents import Contents, version_of, wanted_of
 from drumline.control.backup.failures import RETRY_S, Failures
-from drumline.control.jobs.keys import digests_of
+from drumline.control.jobs.keys import digest_of, digests_of
 from drumline.control.machine import schema
 from drumline.control.machine.effects import NotYet
 from drumline.control.machine.schema import BackupRecord, Restored, RunRecord, number_of
@@ -27,7 +27,9 @@ COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
 CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 NAMES_AT_ONCE = 32  # A look takes so many that have changed, and as many of all the rest in turn.
 LOOKS_AT_ONCE = 4
+PREDECESSORS_KEPT = 8
 NO_JOB = "-"
+_ABOUT_KEYS = messages.WriteKeys, messages.WriteTokens, messages.MarkLostLogs
 OLD_COPIES, KEYS, ID = "old copies", "keys", "id"
 STRAY = "is of no run that this cluster knows, and is left alone"
 
@@ -101,7 +103,7 @@ class Backups:
             if self.record and self.record.backup_id:  # Its listing will show whether it is the same.
                 self.record.place, self.record.has_moved = place, True
             else:
-                self.record = new_record(self._state, self._adopted, place)
+                self.record = new_record(self._state, self._adopted, place, self.record)
             self._outbox.save(self.record)
         elif self.record:  # It says which copies are whose, should the cluster be given that backup again.
             self.record.place, self.record.runs_when_left = "", cluster.runs
@@ -220,13 +222,26 @@ class Backups:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
         self.refusal = refusal
         if not refusal:
-            self._state.keys.adopt(found.keys, found.exit_codes)
+            self._learn_keys(found)
         if record.needs_listing and not refusal and not view.claim.absence:
             record.needs_listing, record.runs_listed = False, None
             self._outbox.save(record)
         if view.claim.is_held and record.is_closed and not refusal:
             self._forget_superseded(view.contents)
             self._name_strays(view.contents)
+
+    def _learn_keys(self, listing: BackupListing) -> None:
+        state, keyed = (
+            self._state,
+            [job.record for job in self._state.jobs.all.values() if job.record.user_key],
+        )
+        state.keys.adopt(listing.keys, listing.exit_codes)
+        own = {digest_of(each.user_key) for each in keyed}
+        for key, (cluster, work) in listing.begun.items():
+            if cluster != state.cluster.id and key not in own:
+                state.keys.note_elsewhere(key, work)
+        for series, names in listing.series.items():
+            state.series.learn(series, names)
 
     def _take_in(self, record: BackupRecord, listing: BackupListing) -> View:
         self._damaged &= (folders := {copy.folder for copy in listing.copies})
@@ -263,8 +278,8 @@ class Backups:
             self._note_failure(subject, "its new rank was written, but the backup does not list it")
         elif isinstance(order, messages.WriteId) and view.listing.lacks_id_file:
             self._note_failure(ID, "its id was written, but the backup does not list it")
-        elif isinstance(order, messages.WriteKeys) and order.keys.keys() & self.missing_keys(view):
-            self._note_failure(KEYS, "jobs' keys were written, but the backup does not list them")
+        elif isinstance(order, _ABOUT_KEYS) and order in self.orders_about_keys(view):
+            self._note_failure(KEYS, "jobs' keys or tokens were written, but the backup does not list them")
         elif isinstance(order, messages.DeleteLogs) and set(order.files) & set(_spent_logs(view.listing)):
             self._note_failure(KEYS, "a finished job's log was removed, but the backup still lists it")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
@@ -326,6 +341,10 @@ class Backups:
             self._adopted.add(copy.run, copy.claim, copy.version)
         if not request.is_last:
             return
+        if request.runs and not record.was_read:
+            cluster.predecessors = [
+                id for _, id in view.listing.claims[-PREDECESSORS_KEPT:] if id != cluster.id
+            ]
         listed = [*(copy.run for copy in view.listing.copies), *(run for run, _ in view.listing.deleted)]
         cluster.runs = max([cluster.runs, view.listing.last_logged_run, *listed])
         self._outbox.save(cluster)
@@ -358,10 +377,28 @@ class Backups:
 
     # The decisions.
 
-    def missing_keys(self, view: View) -> dict[str, int]:
-        names, codes = view.listing.keys, view.listing.exit_codes
-        finished = self._state.keys.finished.items()
-        return {name: code for name, code in finished if name not in names or (code and name not in codes)}
+    def orders_about_keys(self, view: View) -> Iterator[BackupOrder]:
+        """For what the records know of keys and the backup lacks."""
+        listing, keys, is_held = view.listing, self._state.keys, view.claim.is_held
+        if listing.lacks_tokens and (
+            is_held or self._state.cluster.id in (each for each, _ in listing.begun.values())
+        ):
+            yield messages.WriteTokens()
+        missing = {
+            name: code
+            for name, code in keys.finished.items()
+            if name not in listing.keys or (code and name not in listing.exit_codes)
+        }
+        if is_held and listing.has_plain_keys:
+            yield messages.WriteKeys(
+                dict.fromkeys(listing.keys, 0) | listing.exit_codes | keys.finished, are_all=True
+            )
+        elif missing:
+            yield messages.WriteKeys(missing)
+        if is_held and (
+            lost := {key: work for key, work in keys.elsewhere.items() if key not in listing.begun}
+        ):
+            yield messages.MarkLostLogs(lost)
 
     def to_adopt(self) -> list[str]:
         if not self.view or not self.record or self.record.is_closed:
@@ -375,7 +412,12 @@ class Backups:
         is_vouched_for = bool(self._state.membership.records)  # An emptied controller has met no node.
         self.wants_claim |= bool(record.unmarked)
         has_read = record.was_read and not self.to_adopt()
-        is_wanted = self.wants_claim or claim.is_uncontested or (record.is_closed and not record.was_claimed)
+        is_reader = self._state.cluster.runs > 0 and not (record.is_closed or record.was_claimed)
+        is_wanted = (
+            self.wants_claim
+            or (claim.is_uncontested and not is_reader)
+            or (record.is_closed and not record.was_claimed)
+        )
         if not claim.is_held and is_vouched_for and is_wanted and (has_read or claim.is_uncontested):
             yield claim.next()
         if not record.is_closed and (claim.is_held or not has_read):
@@ -427,8 +469,8 @@ class Backups:
 
     def _changes(self, view: View, wanted: dict[str, list[RunRecord]]) -> Iterator[tuple[str, BackupOrder]]:
         contents, now = view.contents, self._outbox.now
-        if (keys := self.missing_keys(view)) and self.failures.may_try(KEYS):
-            yield KEYS, messages.WriteKeys(keys)
+        for order in self.orders_about_keys(view) if self.failures.may_try(KEYS) else ():
+            yield KEYS, order
         if (spent := _spent_logs(view.listing)) and self.failures.may_try(KEYS):
             yield KEYS, messages.DeleteLogs(spent)
         records = [record for records in wanted.values() for record in records]

@@ -33,9 +33,12 @@ class Adoptions(dict[int, tuple[int, RunVersion]]):
             self._outbox.delete(AdoptedRecord, f"r{self.popitem()[0]}")
 
 
-def new_record(state: ClusterState, adopted: Adoptions, place: str) -> BackupRecord:
+def new_record(
+    state: ClusterState, adopted: Adoptions, place: str, last: BackupRecord | None
+) -> BackupRecord:
+    """A cluster that has only read its last backup only reads this one, which another may fill."""
     adopted.forget_all()
-    has_runs = state.cluster.runs > 0
+    has_runs = state.cluster.runs > 0 and (not last or last.is_closed)
     return BackupRecord("place", place, state.cluster.epoch, was_read=has_runs, is_closed=has_runs)
 
 
@@ -52,6 +55,11 @@ def recognise(
     state: ClusterState, record: BackupRecord, adopted: Adoptions, listing: BackupListing
 ) -> BackupRecord:
     """The record for the backup that has been listed. It stays as it was if that is none, or another's."""
+    is_passed = listing.id == record.backup_id and any(number > record.claim for number, _ in listing.claims)
+    if is_passed and record.was_claimed and not state.cluster.runs:  # It may have been started to score.
+        record.yielded, record.claim = record.claim, 0
+        record.was_claimed = record.was_read = record.is_closed = False
+        state.outbox.save(record)
     if not listing.id or (listing.id == record.backup_id and not record.has_moved):
         return record
     is_claimed = any(cluster == state.cluster.id for _, cluster in listing.claims)
@@ -61,7 +69,7 @@ def recognise(
         if not record.is_closed and _has_diverged(adopted, listing):
             return record
     elif is_claimed or not listing.copies or not state.cluster.runs:
-        record = new_record(state, adopted, record.place)
+        record = new_record(state, adopted, record.place, record)
         record.backup_id = listing.id
     else:
         return record
@@ -84,7 +92,11 @@ class Claim:
 
     def __init__(self, state: ClusterState, record: BackupRecord, listing: BackupListing) -> None:
         self._cluster, self._record, self._listing = state.cluster, record, listing
-        listed = [number for number, cluster in listing.claims if cluster == state.cluster.id]
+        listed = [
+            number
+            for number, cluster in listing.claims
+            if cluster == state.cluster.id and number > record.yielded
+        ]
         if listed and not record.was_claimed and listing.id == record.backup_id:
             record.claim, record.was_claimed = record.claim or listed[-1], True
             state.outbox.save(record)

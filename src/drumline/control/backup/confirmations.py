@@ -74,6 +74,9 @@ class Confirmations:
             and backups.listings >= question.listing
             and not (backups.refusal or view.claim.absence or next(backups.first_orders(view), None))
         )
+        is_unclaimed = bool(is_known and view and not view.listing.claims and self._state.membership.records)
+        if is_unclaimed and isinstance(request, SyncBackup) and not request.holds_saves:  # By an operator.
+            backups.wants_claim, is_known = True, False
         for record in self._runs_meant(question):
             if not (view and self._has_run(view, record, question)):
                 step = f"step {record.saved.step} of " if record.saved else ""
@@ -82,13 +85,19 @@ class Confirmations:
                     "its copy is missing or damaged, and no live node holds it. Put the copy back, or give "
                     f"the run up with `drumline checkpoints delete {record.id}`"
                 )
-                yield _Lack(record.id, f"lacks {step}run {record.name!r}", why if is_lost else None)
+                if is_read_only := is_unclaimed and not (is_lost or backups.wants_claim):
+                    why = "this cluster only reads it. If no other is to fill it, run `drumline backup sync`"
+                yield _Lack(
+                    record.id, f"lacks {step}run {record.name!r}", why if is_lost or is_read_only else None
+                )
                 if isinstance(request, AwaitBackup):  # A sweep has many, so the rest is looked at last.
                     return
         if not isinstance(request, AwaitBackup) and (
-            backups.missing_keys(view) if view else self._state.keys.finished
+            any(backups.orders_about_keys(view)) if view else self._state.keys.finished
         ):
-            yield _Lack(KEYS, "lacks the keys of finished jobs")
+            yield _Lack(KEYS, "lacks keys of jobs, or tokens")
+        if isinstance(request, SyncBackup) and self._logs.unwritten_series():
+            yield _Lack(LOGS, "lacks the order of a series")
         if isinstance(request, SyncBackup) or (isinstance(request, AwaitBackup) and is_known):
             for job in self._logs.lacking(question.log_order):
                 if isinstance(request, SyncBackup) or request.job == job.id:

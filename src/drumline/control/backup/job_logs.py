@@ -1,5 +1,6 @@
 """Keeps the records of each unfinished keyed job in the backup, so that any cluster can retry it."""
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from drumline.control.backup.backups import Backups
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S
-from drumline.control.jobs.keys import digests_of, place_of
+from drumline.control.jobs.keys import digests_of
 from drumline.control.machine.effects import NotYet, RequestId
 from drumline.control.machine.schema import CallRecord, JobRecord, ProgressRecord, Record, dump, load
 from drumline.control.machine.state import ClusterState
@@ -15,7 +16,9 @@ from drumline.errors import ClusterUnavailableError
 from drumline.protocol.backup_messages import GetLogPiece, LogOrderDone, NoteLogPiece
 from drumline.protocol.control_messages import Submit
 from drumline.protocol.job_log_messages import (
+    CheckClaims,
     CheckKey,
+    ClaimsSeen,
     KeyFound,
     KeyLost,
     LogAhead,
@@ -25,6 +28,7 @@ from drumline.protocol.job_log_messages import (
     LogWritten,
     TakeKey,
     WriteLog,
+    WriteSeries,
     in_pieces,
 )
 from drumline.protocol.types import Caller
@@ -33,6 +37,7 @@ from drumline.rpc.frames import FencedError
 LOGS = "logs of jobs"
 MOST_PARTS, BYTES_PER_PART = 100, 256 * 2**10  # With one more for so many bytes. Then it is written anew.
 CHECK_S = 2.0  # How often a running job's key is looked at.
+FRESH_S, LOOK_PATIENCE_S = 0.5, 3.0  # Of a look at the backup's claims.
 HANDOVER_S = 10.0  # For another cluster to notice a claim, and to end its job's processes.
 _ABANDONED_S = 1.0  # A held `Submit` is asked again at every tick.
 _ORDER, _KEYS = "order about logs", ""  # Topics.
@@ -70,12 +75,15 @@ class JobLogs:
     def __init__(self, state: ClusterState, backups: Backups, wake: Callable[[str], None]) -> None:
         self._state, self._outbox, self._backups, self._wake = state, state.outbox, backups, wake
         self._logs: dict[str, _Log] = {}  # By job.
+        self._series: dict[str, tuple[list[str], int]] = {}  # Its keys as written, and `listings` by then.
         self._takings: dict[str, _Taking] = {}  # By key.
         self._waiting: dict[RequestId, tuple[int, float]] = {}  # For which order, and since when.
         self._orders = 0
         self._pending: tuple[float, Callable[[LogOutcome], None]] | None = None  # The order under way.
         self._unsent: list[dict[str, CallRecord | bytes | None]] = []  # Its pieces.
         self._received: dict[str, bytes] = {}
+        self._looked_at, self._look_wanted_at = -math.inf, math.inf
+        self._listing_needed = 0  # To learn of a claim that a look has shown.
         backups.is_taking_key = lambda: bool(self._takings)
 
     @property
@@ -96,6 +104,20 @@ class JobLogs:
             self._check("say what has been done under this key", SILENCE_S, taking.began_at)
             raise NotYet(_KEYS)
         return taking.found
+
+    def await_look(self) -> None:
+        """Raises `NotYet` until the claims have just been seen, unless the backup is away or slow."""
+        now, backups = self._outbox.now, self._backups
+        if not backups.view or backups.view.claim.absence or backups.refusal or backups.failures.get(LOGS):
+            return
+        if backups.listings < self._listing_needed and not backups.failures.problem("", SILENCE_S):
+            raise NotYet
+        if now - max(self._looked_at, backups.listed_at) > FRESH_S:
+            if self._look_wanted_at > now:
+                self._look_wanted_at = now
+                self._wake_soon()
+            if now - self._look_wanted_at < LOOK_PATIENCE_S:
+                raise NotYet
 
     def is_taking(self, key: str) -> bool:
         return key in self._takings
@@ -153,20 +175,25 @@ class JobLogs:
         self._pending, backups, view = None, self._backups, self._backups.view
         self._unsent, self._received = [], {}
         self._drop_abandoned()
-        if not view or view.claim.absence or backups.refusal or not backups.failures.may_try(LOGS):
+        if not view or view.claim.absence or not backups.failures.may_try(LOGS):
             raise NotYet(_ORDER)
         order: LogOrder
-        untaken = (key for key, each in self._takings.items() if each.found is None)
-        if key := next((key for key in untaken if self._takings[key].due_at <= self._outbox.now), None):
+        untaken = (key for key, each in self._takings.items() if each.found is None and not backups.refusal)
+        unwritten = () if backups.refusal else self._due()  # Its keys are still checked.
+        if self._look_wanted_at <= self._outbox.now:
+            order = self._order_to_look()
+        elif key := next((key for key in untaken if self._takings[key].due_at <= self._outbox.now), None):
             order = self._order_to_take(view.listing.id, key, self._takings[key])
-        elif due := min(self._due(), key=lambda e: (e[0].state != "running", e[1].confirmed), default=None):
+        elif due := min(unwritten, key=lambda e: (e[0].state != "running", e[1].confirmed), default=None):
             order = self._order_to_write(view.listing.id, *due)
+        elif not backups.refusal and (series := self.unwritten_series()):
+            order = self._order_to_arrange(view.listing.id, series[0])
         elif due := min(self._unchecked(), key=lambda each: each[1].checked_at, default=None):
             order = self._order_to_check(view.listing.id, *due)
         else:
             raise NotYet(_ORDER)
         self._orders += 1
-        if not isinstance(order, CheckKey):
+        if not isinstance(order, CheckKey | CheckClaims):
             self._outbox.confirm_term()
         return order
 
@@ -188,7 +215,27 @@ class JobLogs:
         elif pending:
             self._backups.failures.clear(LOGS)
             pending[1](request.outcome)
-            self._wake(_KEYS if isinstance(request.outcome, KeyFound) else LOGS)
+            self._wake(_KEYS if isinstance(request.outcome, KeyFound | ClaimsSeen) else LOGS)
+
+    def _claimant(self, epoch: int) -> str:
+        """A copy of this cluster's folder has its id, but goes on only in an epoch of its own."""
+        return f"{self._state.cluster.id}_{epoch}" if epoch else self._state.cluster.id
+
+    def _order_to_look(self) -> CheckClaims:
+        def take_in(outcome: LogOutcome) -> None:
+            assert isinstance(outcome, ClaimsSeen) and self._backups.view
+            self._looked_at, self._look_wanted_at = self._outbox.now, math.inf
+            if outcome.claims != self._backups.view.listing.claims and outcome.claims:
+                self._listing_needed = self._backups.ask_for_listing()
+
+        self._pending = self._outbox.now, take_in
+        return CheckClaims()
+
+    def _order_to_arrange(self, backup_id: str, series: str) -> WriteSeries:
+        known = self._state.series.open_keys(series)
+        written = list(known), self._backups.listings
+        self._pending = self._outbox.now, lambda _: self._series.update({series: written})
+        return WriteSeries(backup_id, series, known)
 
     def _order_to_take(self, backup_id: str, key: str, taking: _Taking) -> TakeKey:
         def take_in(outcome: LogOutcome) -> None:
@@ -196,16 +243,18 @@ class JobLogs:
             outcome.records = self._received | outcome.records
             may_run = any(job.state == "running" for job in load(outcome.records, JobRecord))
             # Another cluster may be running this key, or one that has just been abandoned.
-            has_rival = (may_run and not outcome.is_own) or (taking.request.abandon and not outcome.behind)
+            has_rival = (may_run and not outcome.is_own) or (taking.request.abandon and not outcome.is_behind)
             if has_rival and not taking.due_at:  # It may also finish meanwhile.
                 taking.due_at = self._outbox.now + HANDOVER_S
             else:
                 taking.found = outcome
 
         self._pending, request = (self._outbox.now, take_in), taking.request
-        series, digests = request.program.series, digests_of(key, request.program)
-        place = place_of(key, series, self._state.series.passable(series), request.abandon)
-        return TakeKey(backup_id, self._state.cluster.id, *digests, request.old_secret, place)
+        digests = digests_of(key, request.program)
+        place = self._state.series.place_of(key, request.program.series, request.abandon)
+        return TakeKey(
+            backup_id, self._claimant(self._state.cluster.epoch), *digests, request.old_secret, place
+        )
 
     def _order_to_check(self, backup_id: str, job: JobRecord, log: _Log) -> CheckKey:
         def take_in(outcome: LogOutcome) -> None:
@@ -213,7 +262,7 @@ class JobLogs:
                 self._give_up(job, log)
 
         self._pending, log.checked_at = (self._outbox.now, take_in), self._outbox.now
-        return CheckKey(backup_id, self._state.cluster.id, *_digests(job))
+        return CheckKey(backup_id, self._claimant(job.epoch), *_digests(job), job.follows)
 
     def _give_up(self, job: JobRecord, log: _Log) -> None:
         log.is_lost = True
@@ -246,8 +295,15 @@ class JobLogs:
         self._unsent = in_pieces(changes | dict.fromkeys(held.keys() - records.keys()), _size_of)
         self._pending = self._outbox.now, take_in
         first = self.give_piece(GetLogPiece(0))
-        term, place = self._state.term, place_of(job.user_key or "", job.series)
-        head = backup_id, cluster.id, *_digests(job), term, cluster.runs, job.follows
+        place = None if files else self._state.series.place_of(job.user_key or "", job.series)
+        head = (
+            backup_id,
+            self._claimant(job.epoch),
+            *_digests(job),
+            self._state.term,
+            cluster.runs,
+            job.follows,
+        )
         return WriteLog(*head, files, first, place, pieces=len(self._unsent))
 
     def _due(self) -> Iterator[tuple[JobRecord, _Log]]:
@@ -264,9 +320,24 @@ class JobLogs:
             if is_damaged or log.wanted > log.confirmed or log.outline != self._outline(job):
                 yield job, log
 
+    def unwritten_series(self) -> list[str]:
+        """Those that neither the last listing, nor an order since, has shown as the records have them."""
+        if not (view := self._backups.view):
+            return []
+        series, unwritten = self._state.series, []
+        for id in series.ids():
+            known = series.open_keys(id)
+            is_written = self._series.get(id) == (list(known), self._backups.listings)
+            if not is_written and [key for key in view.listing.series.get(id, ()) if key in known] != list(
+                known
+            ):
+                unwritten.append(id)
+        return unwritten
+
     def _unchecked(self) -> Iterator[tuple[JobRecord, _Log]]:
         for id, job in self._state.jobs.running.items():
-            if (log := self._logs.get(id)) and log.files and self._outbox.now >= log.checked_at + CHECK_S:
+            log = self._logs.setdefault(id, _Log()) if job.record.user_key else None
+            if log and (log.files or self._backups.refusal) and self._outbox.now >= log.checked_at + CHECK_S:
                 yield job.record, log
 
     def _outline(self, job: JobRecord) -> object:

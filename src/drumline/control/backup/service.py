@@ -1,13 +1,17 @@
 """Programs' requests that depend on the backup: each is held until it can be answered, or is refused."""
 
+import os
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from drumline.control.backup.adopted_jobs import adopt_job
-from drumline.control.backup.backups import OLD_COPIES, STRAY, Backups, View
+from drumline.control.backup.backups import NO_JOB, OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import LISTING, Confirmations
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
+from drumline.control.jobs.keys import digest_of
 from drumline.control.machine.effects import NotYet, RequestId
 from drumline.control.machine.schema import BackupRecord, RunRecord, load, number_of
 from drumline.control.machine.state import ClusterState
@@ -16,16 +20,18 @@ from drumline.control.runs import resuming
 from drumline.errors import ClusterUnavailableError, DataLostError, Error
 from drumline.protocol import backup_messages as messages
 from drumline.protocol.backup_messages import BackupState, RunVersion
-from drumline.protocol.call_messages import ListCalls, NoteCall, SeriesStuckError
+from drumline.protocol.call_messages import ListCalls, NoteCall
 from drumline.protocol.control_messages import (
     Commit,
     DeleteCheckpoint,
     FindCheckpoint,
     GetRun,
+    KeepPlace,
     OpenRun,
     Submit,
 )
 from drumline.protocol.status_messages import GetMetrics
+from drumline.system.encryption import KEPT_TOKEN_VARIABLE
 
 FRESH_S = 0.5
 SAVES_HELD_S = 30.0  # After a sync for `down`. They go on if the cluster is not stopped after all.
@@ -96,6 +102,8 @@ class BackupService:
             if not self._logs.is_taking(request.key):
                 self._await_listing(record)
             self._take_key(record, request.key, request)
+        if isinstance(request, KeepPlace) and not record.was_read:  # It may have keys that come first.
+            self._check_usable(is_known=False)
         if isinstance(request, OpenRun) and not request.is_group:
             if not (record.is_closed or self._backups.wants_claim):  # A call that is refused claims nothing.
                 self._check_usable(record.was_read and not self._backups.to_adopt())
@@ -105,6 +113,8 @@ class BackupService:
         if isinstance(request, DeleteCheckpoint):
             self._take_over(record, request)
         if isinstance(request, OpenRun | FindCheckpoint):
+            if record.is_closed and self._is_by_name(request):
+                self._logs.await_look()
             # The backup may know more than records that an operator has just confirmed.
             is_listed = self._backups.view and not self._backups.view.claim.absence
             is_trusted = record.epoch == self._state.cluster.epoch
@@ -122,24 +132,32 @@ class BackupService:
                 record.unmarked.append(number_of(request.run))
                 self._outbox.save(record)
 
+    def _is_by_name(self, request: OpenRun | FindCheckpoint) -> bool:
+        """Whether the answer would be another if a newer cluster had the backup."""
+        if isinstance(request, FindCheckpoint):
+            return not request.is_id
+        return not (request.is_group or self._runs.of_call(request.caller.job, request.index))
+
     def _take_key(self, record: BackupRecord, key: str, request: Submit) -> None:
         """Learn what other clusters have done under it, so that the submit goes on from there."""
         state = self._state
         if (job := state.jobs.with_key(key)) and not job.record.may_go_on:
             return
-        state.keys.check_new(key, request.program)
         state.series.check(request)
         found = self._logs.take_key(key, request)
-        if not found.is_own and load(
-            found.records, RunRecord
-        ):  # Only the backup's owner has their last word.
+        # Only the backup's owner has their last word.
+        if not found.is_own and load(found.records, RunRecord):
+            self._logs.await_look()
+            self._check_usable(is_known=True)
             self._take_over(record, request)
         self._logs.end_taking(key)
-        if found.behind:
-            raise SeriesStuckError.behind(request.program.series, found.behind)
         state.keys.adopt(found.finished, found.exit_codes)
+        state.series.learn(digest_of(request.program.series), found.series)
         state.keys.check_new(key, request.program)
         adopt_job(state, key, request.program, found)
+        if found.old_tokens and found.writer:
+            given = {KEPT_TOKEN_VARIABLE: os.fsdecode(b"\n".join(found.old_tokens))}
+            request.program = replace(request.program, variables=request.program.variables | given)
 
     def _note(self, call: RequestId, request: NoteCall) -> None:
         self._logs.await_written(call, request.caller, lambda: self._state.calls.note(request))
@@ -156,6 +174,11 @@ class BackupService:
             gang = runs.get(request.run)
         elif isinstance(request, FindCheckpoint):
             gang = resuming.find(runs, request)
+            if gang and gang.record.job == NO_JOB and gang.record.name is None:
+                raise DataLostError(
+                    f"run {gang.record.id} has no name, so its model was lost with its cluster. "
+                    "To train it again, submit the key with --redo and the name of its step"
+                )
         elif own := self._runs.of_call(request.caller.job, request.index):
             gang = own if own.record.restored else None
         elif request.resume:
@@ -211,6 +234,8 @@ class BackupService:
             for each in filter(self._backups.is_lost, (gang.record for gang in self._runs.all.values()))
         ]
         notes += [f"It also has {copy.folder}, which {STRAY}." for copy in view.contents.strays]
+        if lost := [key for key in self._state.keys.elsewhere if key not in view.listing.begun]:
+            notes.append(f"It lacks the logs of {len(lost)} unfinished job(s) of other clusters.")
         if due := [each.id for each in self._uncopied(view, self._runs.all.names())]:
             notes.append(
                 f"It does not yet hold {', '.join(due)}. Keep the cluster up until `up` no longer says so."

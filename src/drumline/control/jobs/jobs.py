@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from drumline.control.jobs.standstill import Standstill
 from drumline.control.machine.blame import Blame
+from drumline.control.machine.clock import Clock
 from drumline.control.machine.effects import RequestId
 from drumline.control.machine.history import EventLog
 from drumline.control.machine.outbox import Outbox
-from drumline.control.machine.schema import JobRecord, NodeRecord, number_of
+from drumline.control.machine.schema import JobRecord, NodeRecord
 from drumline.control.nodes.membership import MemberNode, Membership
 from drumline.control.runs.copies import Copies
 from drumline.errors import ClusterUnavailableError, Error
@@ -57,7 +58,7 @@ EndState = Literal["finished", "failed", "cancelled", "ended"]
 class Job:
     record: JobRecord
     waiting_since: float  # For its driver to attach, or for a machine to run it on.
-    starts_after: float = 0.0  # Until then, its program on a silent node may still wake.
+    pauses_until: float = 0.0  # After a start that failed.
     last_failed_start: int | None = None  # The attempt.
     failing_since: float = 0.0
     failed_builds: int = 0  # Of its libraries, since its program last ran.
@@ -71,6 +72,7 @@ class Job:
     kept_out: set[str] = field(default_factory=set)  # Nodes with other versions, which keep asking.
     stacks: dict[str, str] = field(default_factory=dict)  # By process, from just before its timeout.
     stacks_asked_at: float = 0.0
+    has_old_deadline: bool = False  # An earlier leader set it.
     standstill: Standstill = field(default_factory=Standstill)
 
 
@@ -86,20 +88,25 @@ class Jobs:
         self,
         outbox: Outbox,
         events: EventLog,
+        clock: Clock,
         membership: Membership,
         copies: Copies,
         records: list[JobRecord],
     ) -> None:
         self._outbox, self._events, self._membership, self._copies = outbox, events, membership, copies
-        self._cluster = outbox.cluster
+        self._cluster, self._clock = outbox.cluster, clock
         self.on_attempt_over: Callable[[JobRecord, str], None] = lambda record, reason: None
-        self.on_retry: Callable[[str], None] = lambda job: None  # It may refuse, by raising.
-        self.on_new_key: Callable[[str, Program], None] = lambda key, program: None  # So may this.
+        self.check_retry: Callable[[str], None] = lambda job: None
+        self.on_retry: Callable[[str], None] = lambda job: None
+        self.join_series: Callable[[JobRecord], None] = lambda job: None
         self.on_accept: Callable[[JobRecord, Submit], None] = lambda record, request: None
         self.on_forgotten: Callable[[JobRecord], None] = lambda job: None
         self.may_start: Callable[[str], bool] = lambda job: True
+        self.starts_after: Callable[[JobRecord], float] = lambda job: (
+            0
+        )  # By then the old processes have ended.
         self.describe_standing: Callable[[Job], str] = lambda job: ""
-        self.all = {record.id: Job(record, outbox.now) for record in records}
+        self.all = {record.id: Job(record, outbox.now, has_old_deadline=True) for record in records}
         self.running = {id: job for id, job in self.all.items() if job.record.state == "running"}
         ended = (record for record in records if record.id not in self.running)
         self._ended = [record.id for record in sorted(ended, key=lambda record: record.ended_at or 0)]
@@ -138,9 +145,8 @@ class Jobs:
     def open_in_series(self, series: str, before: JobRecord | None = None) -> list[JobRecord]:
         """The jobs that a later one of that series must not go past, oldest first."""
         found = [e.record for e in self.all.values() if e.record.series == series] if series else []
-        last = number_of(before.id) if before else self._cluster.jobs + 1
-        ahead = (each for each in found if each.has_open_key and number_of(each.id) < last)
-        return sorted(ahead, key=lambda each: number_of(each.id))
+        ahead = (each for each in found if each.has_open_key and not (before and each.place >= before.place))
+        return sorted(ahead, key=lambda each: each.place)
 
     def abandon(self, record: JobRecord) -> None:
         if job := self.running.get(record.id):
@@ -189,10 +195,10 @@ class Jobs:
         self._outbox.when_durable(lambda: self._copies.reply_when_saved(owner, call, record.id))
         self._outbox.when_durable(self.place_drivers)
 
-    def keep_place(self, request: Submit, ahead: list[JobRecord]) -> None:
-        """For a new key whose series is stuck. Its job ends at once, as if it had been waiting."""
+    def turn_away(self, request: Submit, error: SeriesStuckError) -> None:
+        """A new key keeps its place. Its job ends at once, as if it had been waiting."""
         self.on_accept((job := self._accept(request)).record, request)
-        self._wait_behind(job, ahead)
+        self._fail_behind(job, error)
 
     def adopt(self, record: JobRecord) -> None:
         """Take in an ended job from the backup, in place of any ended one with its id."""
@@ -201,6 +207,8 @@ class Jobs:
             del self._by_key[old.record.key]
         self.all[record.id] = self._by_key[record.key] = Job(record, self._outbox.now)
         self._ended.append(record.id)
+        if record.series:
+            self.join_series(record)
         self._outbox.save(record)
         self._events.add("job adopted", record.id, f"{record.name}, from the backup")
 
@@ -312,9 +320,7 @@ class Jobs:
         job.last_failed_start = job.record.attempt
         if now - job.failing_since > NODE_RETURN_S:
             return self.end(job, "failed", f"{problem}, and no other could within {NODE_RETURN_S:g} s")
-        job.starts_after = max(
-            job.starts_after, now + min((now - job.failing_since) / 2, LONGEST_START_PAUSE_S)
-        )
+        job.pauses_until = now + min((now - job.failing_since) / 2, LONGEST_START_PAUSE_S)
         self.start_again(job, problem, is_charged=False)
 
     def node_died(self, node: str) -> None:
@@ -333,7 +339,7 @@ class Jobs:
     def place_drivers(self) -> None:
         for job in list(self.running.values()):
             record = job.record
-            if not record.program or record.node or self._outbox.now < job.starts_after:
+            if not record.program or record.node or self._outbox.now < job.pauses_until:
                 continue
             if not self.may_start(record.id) or self._membership.splits.may_be_at_work:
                 continue
@@ -341,6 +347,8 @@ class Jobs:
                 self._wait_behind(job, ahead)
             elif record.may_lack_calls:
                 self.fail_for_lost_calls(record.id)
+            elif self._outbox.now < self.starts_after(record) or self._is_overdue(record):
+                continue
             elif self._copies.holders(record.program.artifact):
                 with Blame(record.id):
                     self._place(record)
@@ -350,8 +358,11 @@ class Jobs:
     def _wait_behind(self, job: Job, ahead: list[JobRecord]) -> None:
         job.waiting_since = self._outbox.now
         if stuck := [each.user_key or "" for each in ahead if each.may_go_on]:
-            job.record.exit_code = os.EX_TEMPFAIL
-            self.end(job, "failed", str(SeriesStuckError.behind(job.record.series, stuck)))
+            self._fail_behind(job, SeriesStuckError.behind(job.record.series, stuck))
+
+    def _fail_behind(self, job: Job, error: SeriesStuckError) -> None:
+        job.record.exit_code = os.EX_TEMPFAIL
+        self.end(job, "failed", str(error))
 
     def doubt_calls(self) -> None:
         """Nothing says whose calls the records lack, so no unfinished job may start again from them."""
@@ -366,11 +377,14 @@ class Jobs:
             self._outbox.save(job.record)
             self.end(job, "failed", f"it cannot start again, since {_LACKS_CALLS}")
 
-    def shift_deadlines(self, seconds: float) -> None:
-        for record in (job.record for job in self.running.values()):
-            if record.deadline is not None:
-                record.deadline += seconds
-                self._outbox.save(record)
+    def shift_deadlines(self, seconds: float, inherited_s: float) -> None:
+        for job in self.running.values():
+            if job.record.deadline is not None:
+                job.record.deadline += inherited_s if job.has_old_deadline else seconds
+                self._outbox.save(job.record)
+
+    def _is_overdue(self, record: JobRecord) -> bool:
+        return record.deadline is not None and self._events.wall_clock() >= record.deadline
 
     def end_overdue(
         self, since: float, silent_since: float | None, has_actors: Callable[[str], bool]
@@ -388,7 +402,7 @@ class Jobs:
                     gone_s = self._outbox.now - job.waiting_since
                     job.record.last_heard_at = self._events.wall_clock() - gone_s
                 self.end(job, "failed", f"its program {how}")
-            elif job.record.deadline is not None and self._events.wall_clock() >= job.record.deadline:
+            elif self._is_overdue(job.record) and (self._clock.is_trusted or not job.has_old_deadline):
                 job.record.timed_out = True
                 self.end(job, "cancelled", "its timeout passed")
 
@@ -429,31 +443,35 @@ class Jobs:
                 return f"this program's versions differ from node {node.id}'s: {listed}"
         return None
 
-    def _accept(self, request: Submit) -> Job:
+    def check(self, request: Submit) -> None:
+        """Raises `Error` if it is not for its key's job, or that cannot be retried."""
         program, key = request.program, request.key
-        deadline = None if request.timeout_s is None else self._events.wall_clock() + request.timeout_s
-        job = self.with_key(key) if key else None
-        if key and not job:
-            self.on_new_key(key, program)
-        if job and (old := job.record.program):
+        if (job := self.with_key(key) if key else None) and (old := job.record.program):
             if (old.script, old.arguments, old.series) != (program.script, program.arguments, program.series):
                 raise Error(
                     f"the key {key!r} belongs to job {job.record.id}, which has another program, series or "
                     "arguments. Give other work another key"
                 )
-            if job.record.state == "running" and deadline is not None:
-                job.record.deadline = deadline
-                self._outbox.save(job.record)
-            if not job.record.may_go_on:
-                return job
-            if job.record.may_lack_calls:
-                raise Error(
-                    f"job {job.record.id} cannot go on, since {_LACKS_CALLS}, and no backup has them. Take "
-                    "out what must not be done again, and give it another key"
-                )
+            if job.record.may_go_on and program.artifact.owner not in self._by_key:
+                self.check_retry(job.record.id)
+
+    def check_holders(self, request: Submit) -> None:
+        job = self.with_key(request.key) if request.key else None
+        if request.program.artifact.owner in self._by_key or (job and not job.record.may_go_on):
+            return
         self._membership.note_full(request.full)
         if not self._copies.are_enough(request.holders, for_program=True):
             raise TooFewHoldersError("the program could not be stored on two live machines")
+
+    def _accept(self, request: Submit) -> Job:
+        program, key = request.program, request.key
+        deadline = None if request.timeout_s is None else self._events.wall_clock() + request.timeout_s
+        if job := self.with_key(key) if key else None:
+            if job.record.state == "running" and deadline is not None:
+                job.record.deadline, job.has_old_deadline = deadline, False
+                self._outbox.save(job.record)
+            if not job.record.may_go_on:
+                return job
         if job:
             self.on_retry(job.record.id)
             self._ended.remove(job.record.id)
@@ -468,16 +486,24 @@ class Jobs:
             job.record.id if job else self.new_id(), program.artifact.owner, program.script, program
         )
         record.user_key, record.priority, record.deadline = key, request.priority, deadline
-        record.nonce, record.release = nonce, release
+        record.nonce, record.release, record.epoch = nonce, release, self._cluster.epoch
         if job:
             record.started_at, record.retried_at = job.record.started_at, self._events.wall_clock()
-            record.follows = job.record.follows
+            record.follows, record.due_at = job.record.follows, job.record.due_at
             record.clean_ends = job.record.clean_ends
         # A retry is the job's next attempt, so it finds what the earlier ones have done.
         record.attempt_nodes = job.record.attempt_nodes if job else []
         record.attempt = record.first_attempt = len(record.attempt_nodes)
         self._outbox.when_durable(lambda: self._copies.keep(program.artifact, request.holders))
         return self._begin(record, "job retried" if job else "job started")
+
+    def check_calls(self, record: JobRecord) -> None:
+        """Once the backup has had its say."""
+        if record.may_lack_calls:
+            raise Error(
+                f"job {record.id} cannot go on, since {_LACKS_CALLS}, and no backup has them. Take "
+                "out what must not be done again, and give it another key"
+            )
 
     def new_id(self) -> str:
         self._cluster.jobs += 1
@@ -486,6 +512,8 @@ class Jobs:
 
     def _begin(self, record: JobRecord, event: str) -> Job:
         record.started_at = record.started_at or self._events.wall_clock()
+        if record.series:
+            self.join_series(record)
         job = Job(record, self._outbox.now, may_have_rows=False)
         self.all[record.id] = self.running[record.id] = self._by_key[record.key] = job
         self._save(record)

@@ -9,7 +9,7 @@ from drumline.control.machine.outbox import Outbox
 from drumline.control.machine.schema import JobRecord, KeyRecord
 from drumline.errors import Error
 from drumline.protocol.call_messages import KeyFinishedError
-from drumline.protocol.job_log_messages import ABANDONED, SeriesPlace
+from drumline.protocol.job_log_messages import ABANDONED
 from drumline.protocol.types import Program
 
 
@@ -20,6 +20,7 @@ class Keys:
         self._outbox, self._records = outbox, {record.id: record for record in records}
         # Their exit codes, by the names that the backup gives them.
         self.finished = {f"{each.id}-{each.work}": each.exit_code for each in records if each.has_finished}
+        self.elsewhere = {each.id: each.work for each in records if each.is_elsewhere}
 
     def keep(self, job: JobRecord) -> None:
         if job.user_key and job.program:
@@ -30,24 +31,42 @@ class Keys:
             ):
                 self._add(record)
 
-    def abandon(self, job: JobRecord) -> None:
-        if not self.is_closed(job):
-            self._add(KeyRecord(_digest(job.user_key), ABANDONED, has_finished=True))
+    def abandon(self, digest: str) -> None:
+        self._add(KeyRecord(digest, ABANDONED, has_finished=True))
 
     def is_closed(self, job: JobRecord) -> bool:
-        """Whether its key has finished or been abandoned, here or on another cluster."""
-        record = self._records.get(_digest(job.user_key))
-        return bool(record and record.has_finished)
+        return self.has_closed(digest_of(job.user_key))
+
+    def has_closed(self, digest: str) -> bool:
+        """Whether that key has finished or been abandoned, here or on another cluster."""
+        return digest in self._records and self._records[digest].has_finished
+
+    def note_elsewhere(self, digest: str, work: str) -> None:
+        if digest not in self._records:
+            self._add(KeyRecord(digest, work, has_finished=False, is_elsewhere=True))
+
+    def note_adopted(self, key: str) -> None:
+        if self.elsewhere.pop(digest := digest_of(key), None):
+            del self._records[digest]
+            self._outbox.delete(KeyRecord, digest)
+
+    def check_not_elsewhere(self, key: str) -> None:
+        if digest_of(key) in self.elsewhere:
+            raise Error(
+                f"the key {key!r} belongs to an unfinished job of another cluster, whose log is in a backup "
+                "that this cluster no longer has. Submit it on a cluster with that backup. Or take out what "
+                "must not be done again, and give it another key"
+            )
 
     def adopt(self, names: Iterable[str], exit_codes: Mapping[str, int]) -> None:
         for name in names:
             key, _, work = name.partition("-")
-            if key not in self._records or (name in exit_codes and self.finished.get(name) == 0):
+            if not self.has_closed(key) or (name in exit_codes and self.finished.get(name) == 0):
                 self._add(KeyRecord(key, work, True, exit_codes.get(name, 0)))
 
     def check_new(self, key: str, program: Program) -> None:
         """For a key whose job is forgotten or unfinished here."""
-        if not (record := self._records.get(_digest(key))):
+        if not (record := self._records.get(digest_of(key))):
             return
         if record.work == ABANDONED:
             raise Error(f"the key {key!r} was abandoned, and never goes on. {_ADVICE}")
@@ -55,6 +74,8 @@ class Keys:
             raise Error(
                 f"the key {key!r} belongs to a job with another program, series or arguments. {_ADVICE}"
             )
+        if record.is_elsewhere:
+            return
         if record.has_finished:
             raise KeyFinishedError.of(key, record.exit_code)
         raise Error(
@@ -66,6 +87,9 @@ class Keys:
         if self._records.get(record.id) != record:
             self._records[record.id] = record
             self._outbox.save(record)
+            self.elsewhere.pop(record.id, None)
+            if record.is_elsewhere:
+                self.elsewhere[record.id] = record.work
             if record.has_finished:
                 self.finished[f"{record.id}-{record.work}"] = record.exit_code
 
@@ -74,20 +98,12 @@ _ADVICE = "To run this one, give it another key"
 
 
 def digests_of(key: str, program: Program) -> tuple[str, str]:
-    return _digest(key), _work_of(program)
-
-
-def place_of(
-    key: str, series: str, passable: Iterable[str] = (), abandon: Iterable[str] = ()
-) -> SeriesPlace | None:
-    if not series:
-        return None
-    return SeriesPlace(_digest(series), key, list(map(_digest, passable)), list(map(_digest, abandon)))
+    return digest_of(key), _work_of(program)
 
 
 def _work_of(program: Program) -> str:
-    return _digest([program.script, program.arguments, *filter(None, [program.series])])
+    return digest_of([program.script, program.arguments, *filter(None, [program.series])])
 
 
-def _digest(value: object) -> str:
+def digest_of(value: object) -> str:
     return hashlib.sha256(msgspec.msgpack.encode(value)).hexdigest()[:24]

@@ -1,15 +1,19 @@
 """Jobs' due times, and the notices that `submit --notify` asks for. See journal/late-nights.md."""
 
+import os
 from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from functools import cache
 
+from msgspec.structs import replace
+
 from drumline.control.jobs import forecast
 from drumline.control.machine import schema
 from drumline.control.machine.effects import Post, Posted
-from drumline.control.machine.schema import JobRecord, WatchRecord, number_of
+from drumline.control.machine.schema import JobRecord, WatchRecord
 from drumline.control.machine.state import ClusterState
+from drumline.errors import Error
 from drumline.protocol.control_messages import Submit
 from drumline.protocol.notices import Notice, NoticeKind
 from drumline.protocol.timeline import Timeline
@@ -38,7 +42,7 @@ class Watches:
         self.all = {record.id: Watch(record) for record in schema.load(stored, WatchRecord)}
         self._posting: set[str] = set()
         self._reviewed_at = 0.0
-        state.jobs.on_accept, state.series.on_stuck = self._accept, self._watch
+        state.jobs.on_accept, state.series.on_stuck = self._accept, self._turn_away
         state.events.on_add.append(lambda event: self._tell_end(event.subject))
 
     def review(self) -> None:
@@ -74,18 +78,26 @@ class Watches:
         if job.state == "running":
             self._watch(job, request)
 
+    def _turn_away(self, job: JobRecord, request: Submit, error: Error) -> None:
+        """A retry. The notice is of this try, whatever became of the last."""
+        self._watch(job, request)
+        if watch := self.all.get(job.id):
+            self._tell(watch, replace(job, exit_code=os.EX_TEMPFAIL), "failed", f"has failed: {error}")
+
     def _watch(self, job: JobRecord, request: Submit) -> None:
         """A key keeps its first due time, or a retry after 06:00 would be due the next day."""
-        if request.due_at or request.notify:
+        if request.due_at or request.notify or job.due_at:
             record = (watch := self.all.setdefault(job.id, Watch(WatchRecord(job.id)))).record
             if request.notify:  # Or a mistyped URL would hold up the notices for the right one.
                 record.unsent, watch.post_after = [(request.notify, each) for _, each in record.unsent], 0
-            record.due_at, record.url = record.due_at or request.due_at, request.notify or record.url
+            record.due_at = job.due_at = record.due_at or job.due_at or request.due_at
+            record.url = request.notify or record.url
             self._outbox.save(record)
+            self._outbox.save(job)
 
     def _project_all(self) -> None:
         """A job of a series ends after those before it. Each is forecast once, since a backfill has many."""
-        running = [self._jobs.running[id].record for id in sorted(self._jobs.running, key=number_of)]
+        running = sorted((job.record for job in self._jobs.running.values()), key=lambda job: job.place)
         dues = {id: watch.record.due_at for id, watch in self.all.items()}
         if not (awaited := {job.series for job in running if dues.get(job.id)}):
             return

@@ -127,6 +127,9 @@ class Controller:
     def see_neighbours_with(self, is_held_up: Callable[[int], bool]) -> None:
         self._membership.is_held_up = is_held_up
 
+    def lead_alone_on(self, host: str) -> None:
+        self._membership.splits.lone_host = host
+
     def see_links_with(self, crosses_link: Callable[[int], bool]) -> None:
         self._membership.crosses_link = crosses_link
 
@@ -156,13 +159,15 @@ class Controller:
                     self._allocator.table.machines[member.info.id].asked_at = None
                     if succeeded:
                         self._state.generations.old_holders.note_obeyed(member.info.id, order.version)
+                        self._place_drivers()
                     else:
                         self._state.generations.old_holders.note_refused(member.info.id)
             case effects.Posted():
                 self._watches.posted(event)
             case effects.ClockSet(forward_s):
-                self._state.jobs.shift_deadlines(forward_s)
-                self._state.kept.shift_expiries(forward_s)
+                inherited_s = self._state.clock.note_jump(forward_s)
+                self._state.jobs.shift_deadlines(forward_s, inherited_s)
+                self._state.kept.shift_expiries(forward_s, inherited_s)
             case effects.Disconnected(peer, may_run):
                 self._disconnect(peer, may_run)
             case effects.TimePassed(elapsed_s):
@@ -296,7 +301,7 @@ class Controller:
         if doubt := cluster.doubt:
             # The clock keeps it apart from any earlier confirmation of the same copy.
             cluster.epoch = max(cluster.epoch + 1, doubt.epoch + 1, int(self._state.events.wall_clock()))
-            cluster.doubt = None
+            cluster.doubt, cluster.predecessors = None, []
             self._outbox.store(RESTORED_KEY, None)
             self._outbox.save(cluster)
             self._outbox.when_durable(partial(setattr, self._membership, "epoch", cluster.epoch))
@@ -349,12 +354,17 @@ class Controller:
         self._state.jobs.place_drivers()
         if self._is_current:
             self._state.kept.review()
+            self._membership.note_long_dead()
         self._state.copies.repair()
         self._state.generations.start_ready(self._state.runs.all)
         pools.grant()
         pools.rebalance()
         self._preemption.review()
         self._nodes.spread_attempts()
+
+    def _place_drivers(self) -> None:
+        if self._rebuilt_at is not None:
+            self._state.jobs.place_drivers()
 
     def _has_actors(self, job: str) -> bool:
         return self._allocator.pools.has_actors(job) or self._state.runs.has_group(job)

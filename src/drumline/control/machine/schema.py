@@ -53,6 +53,7 @@ class ClusterRecord(Record):
     longest_lease_s: int = 0  # That a node's warden may hold, if that is longer than usual.
     has_silent_lease: bool = False  # A node that was given up for its silence may still hold one.
     deeds: int = 0  # See `Membership.note_deed`.
+    predecessors: list[str] = []  # Whose runs it has adopted, until an operator gives their nodes up.
 
 
 class NodeRecord(Record):
@@ -69,6 +70,9 @@ class NodeRecord(Record):
     follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
     reach: str = ""  # Its `signal_reach`.
     peers: list[list[str]] | None = None  # Its last, while it is dead and may be at work. See `Splits`.
+    has_left: bool = (
+        False  # It was drained, or has long been dead. A leader on old records does not wait for it.
+    )
 
 
 class JobRecord(Record):
@@ -102,6 +106,9 @@ class JobRecord(Record):
     is_pinned: bool = False  # As its attempt's last `NoteCall` said.
     exit_means: ExitMeaning | None = None  # Likewise.
     clean_ends: list[int] = []  # The attempts that had a sequel, which is no restart.
+    place: int = 0  # In its series. See `SeriesRecord`.
+    due_at: float | None = None  # As in its `WatchRecord`, for the backup.
+    epoch: int = 0  # Of the records, when its key was last taken. A copy of the cluster has another.
 
     @property
     def series(self) -> str:
@@ -141,6 +148,14 @@ class KeyRecord(Record):
     work: str  # A digest of the script's name and its arguments.
     has_finished: bool
     exit_code: int = 0  # If it has finished. 0.8.0 kept none.
+    is_elsewhere: bool = False  # Another cluster has left it unfinished, with a log in the backup.
+
+
+class SeriesRecord(Record):
+    """Its id is a digest of the series' name."""
+
+    folder = "series"
+    places: dict[str, tuple[int, str]]  # Of its open keys, by their digests: a rising number, and the name.
 
 
 class Restored(Struct):
@@ -247,6 +262,7 @@ class BackupRecord(Record):
     backup_id: str = ""  # Empty until it has been listed.
     has_moved: bool = False  # The place is another than at the last listing that was accepted.
     runs_when_left: int = 0  # The cluster's count of runs when it gave up the place, which is then empty.
+    yielded: int = 0  # Its claim, if another cluster took the backup before this one had a run.
 
 
 class AdoptedRecord(Record):
@@ -381,9 +397,8 @@ def dump(record: Record) -> tuple[str, bytes]:
 def load(stored: Mapping[str, bytes], kind: type[R]) -> list[R]:
     """Decode the records of one kind, oldest first where their ids are counted."""
     records = []
-    for key in sorted(stored, key=lambda key: (len(key), key)):
-        if not key.startswith(f"{kind.folder}/"):
-            continue
+    folder = f"{kind.folder}/"
+    for key in sorted((key for key in stored if key.startswith(folder)), key=lambda key: (len(key), key)):
         try:
             version, fields = msgspec.msgpack.decode(stored[key], type=tuple[int, msgspec.Raw])
             if version != FORMAT_VERSION:

@@ -55,7 +55,9 @@ MAX_NOTE_BYTES = 896 * 1024  # It fits in one write to the records.
 
 def check_size(request: object) -> None:
     """Refuse a request that would make a record too large to write."""
-    is_recorded = isinstance(request, messages.OpenJob | messages.Submit | messages.OpenRun)
+    is_recorded = isinstance(
+        request, messages.OpenJob | messages.Submit | messages.KeepPlace | messages.OpenRun
+    )
     if isinstance(request, NoteCall) and len(request.note) > MAX_NOTE_BYTES:
         raise Error(f"what a job records of one call may take at most {MAX_NOTE_BYTES:,} bytes")
     if is_recorded and len(msgspec.msgpack.encode(request)) > MAX_RECORDED_BYTES:
@@ -76,6 +78,7 @@ class ProgramService:
         self.handlers: dict[type, Callable[[RequestId, Any], None]] = {
             messages.OpenJob: jobs.open,
             messages.Submit: state.series.submit,
+            messages.KeepPlace: answering(state.series.keep_place),
             messages.GetLibraries: answering(self._libraries),
             messages.Attach: self._attach,
             messages.ConfirmAttempt: answering(self._confirm),

@@ -36,6 +36,16 @@ def newer_copy(report: Register, state: ClusterState) -> str | None:
     return None
 
 
+def copy_past_backup(report: Register, state: ClusterState) -> str | None:
+    """The node is of a cluster whose runs this one has adopted, which may only have lost its controller."""
+    noted = (copy.artifact for copy in report.copies if copy.revision is not None)
+    for artifact in noted if report.cluster in state.cluster.predecessors else ():
+        record = gang.record if (gang := state.runs.all.get(artifact.run)) else None
+        if record and record.restored and (not record.saved or artifact.step > record.saved.step):
+            return f"holds the saved step {artifact.step} of {artifact.run}"
+    return None
+
+
 def newer_commit(report: Register, state: ClusterState) -> str | None:
     """Every node remembers the newest commit, so this works even while all of its holders are away."""
     if report.cluster not in (None, state.cluster.id):

@@ -5,10 +5,11 @@ from collections.abc import Callable, Mapping
 from drumline.control.jobs.calls import CallNotes
 from drumline.control.jobs.jobs import Jobs
 from drumline.control.jobs.kept_logs import KeptLogs
-from drumline.control.jobs.keys import Keys
+from drumline.control.jobs.keys import Keys, digest_of
 from drumline.control.jobs.series import Series
 from drumline.control.jobs.timelines import TURNS, Timelines
 from drumline.control.machine import schema
+from drumline.control.machine.clock import Clock
 from drumline.control.machine.history import EventLog
 from drumline.control.machine.outbox import Outbox
 from drumline.control.nodes.membership import Membership
@@ -17,6 +18,7 @@ from drumline.control.runs.confirming import Confirming
 from drumline.control.runs.copies import Copies
 from drumline.control.runs.generations import Generations
 from drumline.control.runs.kept_rows import KeptRows
+from drumline.control.runs.old_holders import line_of_job
 from drumline.control.runs.runs import Runs
 from drumline.control.scheduling.allocator import Allocator
 
@@ -39,16 +41,16 @@ class ClusterState:
         self._store_term, self.term_id = term, nonce
         self.term = term = self._record_term()
         self.events = events = EventLog(outbox, schema.load(stored, schema.EventRecord), wall_clock)
+        self.clock = clock = Clock(outbox, wall_clock() - events.last_loaded_at)
         self.membership = nodes = Membership(outbox, events, schema.load(stored, schema.NodeRecord), in_doubt)
         self.allocator = Allocator(outbox, nodes, lease_prefix=f"{term}.{nonce[:6]}")
         self.copies = copies = Copies(outbox, nodes, self.allocator.table, term)
-        self.jobs = jobs = Jobs(outbox, events, nodes, copies, schema.load(stored, schema.JobRecord))
+        self.jobs = jobs = Jobs(outbox, events, clock, nodes, copies, schema.load(stored, schema.JobRecord))
         self.keys = Keys(outbox, schema.load(stored, schema.KeyRecord))
         for job in jobs.all.values():
             if job.record.state == "finished":  # Release 0.4.0 kept no key apart from its job.
                 self.keys.keep(job.record)
-        self.series = Series(jobs, self.keys)
-        jobs.on_new_key = self.keys.check_new
+        self.series = Series(outbox, jobs, self.keys, schema.load(stored, schema.SeriesRecord))
         self.archive = Archive(outbox, stored, wall_clock)
         self.timelines = Timelines(outbox, stored, wall_clock)
         events.on_add.append(self._on_event)
@@ -60,12 +62,16 @@ class ClusterState:
         self.confirming = Confirming(outbox, events, nodes, self.generations, copies, self.archive, self.runs)
         copies.confirm = self.confirming.confirm
         self.calls = CallNotes(outbox, jobs, self.runs, schema.load(stored, schema.CallRecord))
-        self.kept = KeptRows(outbox, events, nodes, copies, jobs, schema.load(stored, schema.KeptRecord))
+        self.kept = KeptRows(
+            outbox, events, clock, nodes, copies, jobs, schema.load(stored, schema.KeptRecord)
+        )
         self.calls.on_note = nodes.note_deed
         self.calls.on_step = self.timelines.note_step
         jobs.on_attempt_over, jobs.on_forgotten = self._attempt_over, self._forget_job
         self.allocator.pools.priority_of = jobs.priority_of
+        jobs.starts_after = lambda job: self.generations.old_holders.starts_after([line_of_job(job)])
         jobs.on_retry = self._prepare_retry
+        jobs.check_retry = lambda job: self.runs.check_retry(job, self.calls.indices(job))
 
     def skip_term(self, seen: int) -> None:
         """Go on under a higher number than this one, once that is durable."""
@@ -94,12 +100,18 @@ class ClusterState:
     def _attempt_over(self, job: schema.JobRecord, reason: str) -> None:
         self.allocator.pools.close_job(job.id)
         self.runs.attempt_over(job, reason)
+        nodes = self.allocator.table.nodes_of.pop(job.id, set())
+        if job.program:
+            self.generations.old_holders.note_attempt_over(
+                line_of_job(job), nodes | {*job.attempt_nodes[-1:]}
+            )
         if job.state != "cancelled":
             self.archive.clear_running_tasks(job.id)
         if job.state != "running":
             if not job.may_go_on:
                 self.keys.keep(job)
                 self.calls.forget(job.id)
+                self.series.learn(digest_of(job.series), {})
             self.archive.store_stages(job.id)
             if job.program:
                 self.membership.note_deed()

@@ -15,7 +15,6 @@ from drumline.control.runs.generations import GangRun
 from drumline.control.scheduling.demand import Demand
 from drumline.control.scheduling.step_model import Candidate
 from drumline.errors import Error
-from drumline.protocol.leader_link import LEADER_TIMEOUT_S
 from drumline.protocol.metric_history import MetricHistory
 from drumline.protocol.status_messages import (
     ControllerStatus,
@@ -237,11 +236,13 @@ class StatusBoard:
         record = job.record
         if ahead := self._jobs.open_in_series(record.series, before=record):
             return f"job {ahead[-1].id}, which comes before it in the series {record.series}"
-        if silent := self._membership.splits.may_be_at_work:
+        if silent := (splits := self._membership.splits).may_be_at_work:
             return (
                 f"silent nodes to end their work ({', '.join(sorted(silent)[:NODES_NAMED])}), "
-                f"for up to {LEADER_TIMEOUT_S:g} s: so many are silent that the network may be split"
+                f"for up to {splits.longest_wait_s:g} s: so many are silent that the network may be split"
             )
+        if record.program and not record.node and self._outbox.now < self._jobs.starts_after(record):
+            return "the processes of an earlier attempt to end"
         if record.program and not record.node:
             return "a machine that holds its program"
         if silence_s := self._silence_s(job):

@@ -6,12 +6,14 @@ from dataclasses import dataclass
 from drumline.control.jobs.jobs import ATTACH_WAIT_S, Job
 from drumline.control.machine.effects import RequestId
 from drumline.control.machine.state import ClusterState
+from drumline.control.nodes.membership import COPIES_REQUIRED
 from drumline.control.runs.generations import GangRun
 from drumline.control.scheduling.slots import Machine
 from drumline.errors import Error
 from drumline.protocol.control_messages import YIELD_REPEAT_S, YieldWanted
 from drumline.protocol.drain_messages import Drain, EndProgram, Remainder, Vacate, Vacating
 from drumline.protocol.kept_messages import is_kept
+from drumline.protocol.leader_link import PING_TIMEOUT_S
 from drumline.protocol.types import Artifact
 
 STOPPING_PATIENCE_S = 10.0  # For rows to move and members to be replaced. Then a checkpoint matters more.
@@ -20,6 +22,7 @@ STOPPING_PATIENCE_S = 10.0  # For rows to move and members to be replaced. Then 
 @dataclass(slots=True)
 class _Progress:
     since: float
+    busy_at: float
     busy_round: int  # Programs' reports up to this one may lack rows that were made on the node.
     remainders: list[Remainder] | None = None
 
@@ -77,12 +80,16 @@ class Draining:
             return
         self._next_at = now + YIELD_REPEAT_S
         self._reports = {peer: self._reports.get(peer) for peer in peers if nodes}
-        self._progress = {id: self._progress.get(id) or _Progress(now, self._round) for id in nodes}
+        self._progress = {id: self._progress.get(id) or _Progress(now, now, self._round) for id in nodes}
         saved_before, self._saved_before = self._saved_before, {}
         for node, progress in self._progress.items():
             remainders = list(dict.fromkeys(self._vacate(self._machines[node], saved_before)))
             if not remainders and progress.remainders != []:
                 self._events.add("node drained", node, "it can be stopped")
+                if (
+                    len(self._machines) - len(nodes) >= COPIES_REQUIRED
+                ):  # Not if the whole cluster is stopping.
+                    self._membership.note_left(node)
             progress.remainders = remainders
         self._round += 1
         for peer in peers:
@@ -94,7 +101,7 @@ class Draining:
         by_pool = {(each.lease.caller.job, each.lease.pool): each.lease for each in machine.leases.values()}
         for (id, pool), lease in by_pool.items():
             if lease.kind == "batch":
-                self._progress[node].busy_round = self._round
+                self._progress[node].busy_at, self._progress[node].busy_round = self._outbox.now, self._round
                 yield Remainder(node, f"running tasks of job {id}")
             elif self._is_to_move(self._jobs.all[id], node):
                 continue  # They end when the program starts again.
@@ -135,8 +142,12 @@ class Draining:
 
     def _held_by(self, job: Job, node: str) -> Iterator[Remainder]:
         silent = Remainder(node, f"word from job {job.record.id} about its rows")
-        is_expected = job.may_have_rows or self._outbox.now - job.waiting_since < ATTACH_WAIT_S
-        if job.driver is None and job.record.versions and is_expected:
+        member = self._membership.live[node]
+        is_empty = member.reported_at > self._progress[node].busy_at + PING_TIMEOUT_S and not (
+            member.store_bytes or member.spilled_bytes
+        )
+        may_attach = self._outbox.now - job.waiting_since < ATTACH_WAIT_S and not is_empty
+        if job.driver is None and job.record.versions and (job.may_have_rows or may_attach):
             yield silent
         for report in map(self._reports.get, job.peers):
             if report and report.round > max(self._progress[node].busy_round, self._round - 2):

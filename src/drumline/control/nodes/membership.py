@@ -49,6 +49,7 @@ REPORT_WAIT_S = 3.0
 HEARSAY_S = 1.1  # For a cut-off node to learn from its peers that a new leader has given up on it.
 COPIES_REQUIRED = 2
 NODES_NAMED = 10
+LEFT_AFTER_S = 3600.0
 _REACH = linux.signal_reach()
 
 
@@ -65,6 +66,7 @@ class MemberNode:
     rest_s: float = 0  # Added to the wait for its next heartbeat.
     ward_leases_s: tuple[float, float] = (MIN_WARD_LEASE_S,) * 2  # The last two: one may not have arrived.
     peers: list[list[str]] | None = None  # The last that it was told.
+    reported_at: float = 0  # What follows.
     store_bytes: int = 0
     spilled_bytes: int = 0
     spare_memory_bytes: int | None = None
@@ -92,7 +94,10 @@ class Membership:
         self.expected = {record.id: record for record in records if record.state == "alive"}
         # Dead nodes count too: they may have returned in a history that the records lack.
         awaited_states = ("unheard", "dead") if in_doubt else ("unheard",)
-        self.unheard = {record.id for record in records if record.state in awaited_states}
+        self.unheard = {
+            record.id for record in records if record.state in awaited_states and not record.has_left
+        }
+        self._dead_since = {each.id: 0.0 for each in records if each.state == "dead" and not each.has_left}
         self._removed = {record.id for record in records if record.state == "removed"}
         self._draining = {record.id for record in records if record.drain}
         self._of_old_release = {record.id for record in records if not record.follows_reboots}
@@ -212,9 +217,20 @@ class Membership:
         return {id for id in self._draining if id in self.live}
 
     def set_drain(self, id: str, mode: DrainMode | None) -> None:
-        self.records[id].drain = mode
+        self.records[id].drain, self.records[id].has_left = mode, self.records[id].has_left and bool(mode)
         self._outbox.save(self.records[id])
         (self._draining.add if mode else self._draining.discard)(id)
+
+    def note_left(self, id: str) -> None:
+        self.records[id].has_left = True
+        self._outbox.save(self.records[id])
+
+    def note_long_dead(self) -> None:
+        """Call it as time passes, while the records are known to be current."""
+        since = self._outbox.now - LEFT_AFTER_S
+        for id in list(takewhile(lambda id: self._dead_since[id] < since, self._dead_since)):
+            del self._dead_since[id]
+            self.note_left(id)
 
     def infos(self) -> list[NodeInfo]:
         return [member.info for member in self.live.values()]
@@ -281,6 +297,7 @@ class Membership:
         self.set_drain(id, drain)
         self._events.add("node joined", id, f"incarnation {info.incarnation}, at {info.address}")
         self.unheard.discard(id)
+        self._dead_since.pop(id, None)
         self._removed.discard(id)
         self._rebooted.discard(id)
         return info
@@ -310,7 +327,7 @@ class Membership:
         member.store_bytes, member.spilled_bytes = beat.store_bytes, beat.spilled_bytes
         member.shortages, member.spare_memory_bytes = beat.shortages, beat.spare_memory_bytes
         member.free_disk_bytes, member.worker_memory_bytes = beat.free_disk_bytes, beat.worker_memory_bytes
-        member.copied_bytes = beat.copied_bytes
+        member.copied_bytes, member.reported_at = beat.copied_bytes, self._outbox.now
         self.note_ailments(member, beat.ailments)
         self._note_alive(member)
         member.rest_s = REST_PER_NEIGHBOUR_S * (self.hosts[member.info.host] - 1)
@@ -332,6 +349,7 @@ class Membership:
             self._deeds,
             member.peers,
             bool(self.expected),
+            self.splits.lone_host,
         )
 
     def _peers_of(self, member: MemberNode) -> list[list[str]]:
@@ -426,7 +444,8 @@ class Membership:
     def declare_dead(self, id: str, cause: str, was_stopped: bool = False) -> None:
         record = self.records[id]
         record.state, record.last_told = "dead", self.last_told(record)
-        if self._in_doubt and id in self.expected:
+        self._dead_since[id] = self._outbox.now
+        if self._in_doubt and id in self.expected and not record.has_left:
             record.state = "unheard"
             self.unheard.add(id)
         self._outbox.save(record)

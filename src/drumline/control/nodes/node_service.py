@@ -9,7 +9,7 @@ from drumline.control.machine.effects import EndProcesses, HangUp, Notify, Order
 from drumline.control.machine.schema import is_run_id
 from drumline.control.machine.state import ClusterState
 from drumline.control.nodes.membership import MemberNode
-from drumline.control.runs.old_holders import line_of
+from drumline.control.runs.old_holders import line_of, line_of_job
 from drumline.control.scheduling.slots import HeldLease, Machine
 from drumline.errors import ClusterUnavailableError
 from drumline.protocol import control_messages as messages
@@ -51,8 +51,6 @@ class NodeService:
         self._old_holders = state.generations.old_holders
         if until := self._membership.ward_leases.silent_until:  # The records do not say whose they were.
             self._old_holders.hold_back(self._all_lines(), until)
-            for job in self._jobs.running.values():
-                job.starts_after = until
 
     def register(self, call: RequestId, request: Register) -> None:
         membership, id = self._membership, request.node.id
@@ -115,10 +113,14 @@ class NodeService:
         self._old_holders.note_silent(id, quiet_at)
         if not (machine := self._allocator.table.machines.get(id)):  # It never told this leader what it runs.
             self._old_holders.hold_back(self._all_lines(), quiet_at)
-        for job in self._jobs.running.values():
-            if job.record.node == id:
-                job.starts_after = quiet_at
-        if not machine or machine.leases or any(job.record.node == id for job in self._jobs.running.values()):
+        leased = {held.lease.caller.job for held in machine.leases.values()} if machine else set()
+        jobs = [
+            job.record
+            for job in self._jobs.running.values()
+            if id == job.record.node or job.record.id in leased
+        ]
+        self._old_holders.hold_back(map(line_of_job, jobs), quiet_at)
+        if not machine or machine.leases or jobs or self._old_holders.is_awaited(id):
             self._membership.doubt_silence(id, quiet_at)
 
     def review_splits(self) -> None:
@@ -129,7 +131,8 @@ class NodeService:
             self._old_holders.hold_back(self._all_lines(), self._outbox.now + SPLIT_LOOK_S, may_prepare=False)
 
     def _all_lines(self) -> set[str]:
-        return {line_of(gang.record) for gang in self._runs.all.values()}
+        runs = (line_of(gang.record) for gang in self._runs.all.values())
+        return {*runs, *(line_of_job(job.record) for job in self._jobs.all.values())}
 
     def node_died(self, id: str, cause: str, was_stopped: bool = False, ends_processes: bool = False) -> None:
         self._membership.declare_dead(id, cause, was_stopped)
@@ -192,6 +195,10 @@ class NodeService:
         # Then only that node is refused.
         is_in_use = (self._cluster.jobs or self._cluster.runs) and self._membership.records
         if (is_in_use or is_given_up) and report.cluster not in (None, self._cluster.id):
+            if held := staleness.copy_past_backup(report, state):
+                staleness.doubt_records(
+                    f"they are from the backup, and node {id} of the old cluster {held}", state
+                )
             raise ClusterUnavailableError(f"the folder of node {id} belongs to another cluster")
         if not is_given_up and (proof := staleness.newer_commit(report, state)):
             self._condemn(report, proof)
@@ -231,6 +238,9 @@ class NodeService:
                     self._state.generations.adopt(gang, lease)
         table.outdated[id] = None
         self._old_holders.note_report(id, report.leases)
+        for caller in {*report.drivers, *(lease.caller for lease in report.leases)}:
+            if not self._jobs.is_current(caller) and (job := self._jobs.all.get(caller.job)):
+                self._old_holders.note_attempt_over(line_of_job(job.record), [id])
         self._unowned += [(member, copy) for copy in self._copies.node_reported(member, report.copies)]
         self._membership.mark_ready(member)
         self._retry_waiting()

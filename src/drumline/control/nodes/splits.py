@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from drumline.control.machine.outbox import Outbox
 from drumline.control.machine.schema import NodeRecord
-from drumline.protocol.leader_link import LEADER_TIMEOUT_S, PING_TIMEOUT_S
+from drumline.protocol.leader_link import LEADER_TIMEOUT_S, LONE_REBOOT_S, PING_TIMEOUT_S
 from drumline.rpc.sockets import split_address
 
 # A peer that was heard this long before a node's lease ran out still had a leader to tell it of.
@@ -25,6 +25,8 @@ class Splits:
     def __init__(self, outbox: Outbox, records: list[NodeRecord]) -> None:
         self._outbox = outbox
         self._doubts = {each.id: _Doubt(each, 0) for each in records if each.peers is not None}
+        self.lone_host = ""  # The leader's, if it is the only controller.
+        self.longest_wait_s = LEADER_TIMEOUT_S  # As of the last review.
 
     @property
     def may_be_at_work(self) -> list[str]:
@@ -45,12 +47,17 @@ class Splits:
 
         Ports do not count. A peer that has come back on another is silent to the node, which tells it too.
         """
+        self.longest_wait_s = LEADER_TIMEOUT_S
         for id, (record, quiet_at) in list(self._doubts.items()):
             if self._outbox.now < quiet_at - WITNESS_S:
                 continue
             peers, heard = record.peers or [], _hosts_of(heard_since(quiet_at - WITNESS_S))
-            witnesses = sum(not heard.isdisjoint(_hosts_of(addresses)) for addresses in peers)
-            if 2 * witnesses > len(peers) or self._outbox.now > quiet_at + LEADER_TIMEOUT_S:
+            witnesses = [hosts for hosts in map(_hosts_of, peers) if hosts & heard]
+            # If it misses only this host, it takes that for a reboot.
+            is_alone = self.lone_host and all(self.lone_host in hosts for hosts in witnesses)
+            wait_s = LONE_REBOOT_S if is_alone else LEADER_TIMEOUT_S
+            self.longest_wait_s = max(self.longest_wait_s, wait_s)
+            if 2 * len(witnesses) > len(peers) or self._outbox.now > quiet_at + wait_s:
                 self.forget(id)
 
 

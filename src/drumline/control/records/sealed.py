@@ -19,12 +19,10 @@ def sealed(changes: Mapping[str, bytes | None], token: bytes) -> dict[str, bytes
     }
 
 
-def opened(stored: Mapping[str, bytes], tokens: Sequence[bytes]) -> dict[str, bytes]:
-    """The store has checked them against its digest, so only a token can be wrong."""
-    records = dict(stored)
-    for key, value in stored.items():
+def open_all(records: dict[str, bytes], tokens: Sequence[bytes]) -> None:
+    """In place, to spare memory. The store has checked their digest, so only a token can be wrong."""
+    for key, value in records.items():
         if value.startswith(_MARK):
             if (plain := encryption.unseal(value[len(_MARK) :], tokens, key)) is None:
                 raise RecordsError(f"the records are sealed under another token. {encryption.GIVE_OLD_TOKEN}")
             records[key] = plain
-    return records

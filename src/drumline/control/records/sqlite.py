@@ -12,6 +12,7 @@ from typing import TypeVar
 from drumline.control.records.digests import DamagedError, Digests
 from drumline.control.records.interface import Records, RecordsError, TermLostError, check_size
 from drumline.control.records.restores import flag_if_restored, note_revision
+from drumline.control.records.room import Room
 from drumline.rpc.retry import attempts_async
 from drumline.system.durable import make_folder
 
@@ -52,7 +53,8 @@ def _connect(path: Path) -> sqlite3.Connection:
 class SqliteRecords(Records):
     def __init__(self, dir: Path) -> None:
         super().__init__()
-        self._database, self._dir = _connect(dir / "records.sqlite"), dir
+        self._database, self._dir = _connect(path := dir / "records.sqlite"), dir
+        self._room = Room(path)
         self._thread = ThreadPoolExecutor(1, "records")  # One thread keeps the writes in order.
 
     async def campaign(self) -> "SqliteTerm":
@@ -69,6 +71,7 @@ class SqliteRecords(Records):
         self._end_term()
         await asyncio.wrap_future(self._thread.submit(self._database.close))
         self._thread.shutdown()
+        self._room.close()
 
     def transact(self, work: Callable[[sqlite3.Connection], T]) -> asyncio.Future[T]:
         def run() -> T:
@@ -76,6 +79,7 @@ class SqliteRecords(Records):
                 self._database.execute("BEGIN IMMEDIATE")
                 result = work(self._database)
             note_revision(self._dir, self._database.execute("SELECT revision FROM counters").fetchone()[0])
+            self._room.top_up()
             return result
 
         def run_unless_damaged() -> T:

@@ -1,6 +1,7 @@
 """The names of kept rows, who reads them, and when their copies go. See journal/kept-rows.md."""
 
 from drumline.control.jobs.jobs import Jobs
+from drumline.control.machine.clock import Clock
 from drumline.control.machine.effects import RequestId
 from drumline.control.machine.history import EventLog
 from drumline.control.machine.outbox import Outbox
@@ -23,6 +24,7 @@ class KeptRows:
         self,
         outbox: Outbox,
         events: EventLog,
+        clock: Clock,
         membership: Membership,
         copies: Copies,
         jobs: Jobs,
@@ -31,6 +33,7 @@ class KeptRows:
         self._outbox, self._events, self._membership = outbox, events, membership
         self._copies, self._jobs, self._next_review_at = copies, jobs, 0.0
         self._records = {each.id: each for each in records}
+        self._clock, self._inherited = clock, set(self._records)
         replaced = {each.order.replaces for each in records}  # A crash may have kept only one of two writes.
         self._named: dict[str, KeptRecord] = {}
         for record in records:
@@ -99,9 +102,11 @@ class KeptRows:
             self._take_name(record, "an operator deleted them")
         self._next_review_at = 0
 
-    def shift_expiries(self, seconds: float) -> None:
+    def shift_expiries(self, seconds: float, inherited_s: float) -> None:
         for record in self._named.values():
-            record.expires_at = (record.expires_at or 0) + seconds
+            record.expires_at = (record.expires_at or 0) + (
+                inherited_s if record.id in self._inherited else seconds
+            )
             self._outbox.save(record)
 
     def review(self) -> None:
@@ -111,7 +116,8 @@ class KeptRows:
         self._next_review_at = self._outbox.now + REVIEW_S
         for record in list(self._records.values()):
             record.readers = list(filter(self._may_read, record.readers))
-            if record.expires_at is not None and record.expires_at <= self._events.wall_clock():
+            is_overdue = record.expires_at is not None and record.expires_at <= self._events.wall_clock()
+            if is_overdue and (self._clock.is_trusted or record.id not in self._inherited):
                 self._take_name(record, "their days are over")
             if record.expires_at is None and not record.readers:
                 del self._records[record.id]

@@ -364,11 +364,17 @@ class Runs:
                 if gang.record.is_group:
                     self.finish_unchanged(gang)
 
+    def check_retry(self, job: str, calls: Collection[int]) -> None:
+        self._users_of(self._failed_among(job, calls), job)
+
+    def _failed_among(self, job: str, calls: Collection[int]) -> list[GangRun]:
+        return [
+            each for each in self.of_job(job) if each.record.state == "failed" and each.record.index in calls
+        ]
+
     def prepare_retry(self, job: str, calls: Collection[int]) -> None:
         """The failed runs of these calls may go on. Until one does, it stays failed for all who ask."""
-        failed = [each for each in self.of_job(job) if each.record.state == "failed"]
-        failed = [each for each in failed if each.record.index in calls]
-        self._users_of(failed, job)
+        failed = self._failed_among(job, calls)
         for gang in self.of_job(job):
             if gang.record.deleted and (gang in failed or gang.record.state == "finished"):
                 self._forget(gang)  # The call begins a new run.

@@ -161,8 +161,11 @@ class GangQueue:
             held += ["more by others"] * (len(holders) > HOLDERS_NAMED)
             return f"{needed}; {free} are available" + (f" (held: {', '.join(held)})" if held else "")
         room = ticket.in_reach(self.room(1))
-        if ticket.keeps_processor and not all(self._is_of_its_kind(ticket, node) for node, _ in room):
-            return f"{needed}, on the kind of processor that the run has had"
+        if ticket.keeps_processor and self._of_one_kind(ticket, room) != room:
+            kind = (
+                "the kind of processor that the run has had" if ticket.processor else "one kind of processor"
+            )
+            return f"{needed}, on {kind}"
         if (in_reach := sum(slots for _, slots in room)) < ticket.slots:
             return f"{needed}; only {in_reach} of the {free} available are on nodes that it can reach"
         if (fitting := sum(slots // each for _, slots in room)) < ticket.awaited_workers:
@@ -295,30 +298,48 @@ class GangQueue:
         room = [
             (node, slots + freed[machines[node.id]] - higher[machines[node.id]])
             for node, slots in self.room(0)
-            if not ticket.keeps_processor or self._is_of_its_kind(ticket, node)
         ]
-        return ticket.in_reach([each for each in room if each[1] >= ticket.slots_per_worker])
+        room = [each for each in room if each[1] >= ticket.slots_per_worker]
+        return ticket.in_reach(self._of_one_kind(ticket, room) if ticket.keeps_processor else room)
 
-    def _is_of_its_kind(self, ticket: Ticket, node: NodeInfo) -> bool:
+    def _of_one_kind(self, ticket: Ticket, room: list[tuple[NodeInfo, int]]) -> list[tuple[NodeInfo, int]]:
+        """Its own. For a new run, each that has room for all of it."""
+        if ticket.processor is not None:
+            return [each for each in room if self._is_of_kind(ticket.processor, each[0])]
+        kinds = set(self._membership.measurements.processors.values())
+        alike = ([each for each in room if self._is_of_kind(kind, each[0])] for kind in kinds)
+        enough = (
+            nodes
+            for nodes in alike
+            if sum(slots // ticket.slots_per_worker for _, slots in nodes) >= ticket.workers
+        )
+        ids = {node.id for nodes in enough for node, _ in nodes}
+        return [each for each in room if each[0].id in ids]
+
+    def _is_of_kind(self, kind: str | None, node: NodeInfo) -> bool:
         """A dead node may be."""
-        return self._membership.measurements.processors.get(node.id, ticket.processor) == ticket.processor
+        return self._membership.measurements.processors.get(node.id, kind) == kind
 
     def _can_keep_processor(self, ticket: Ticket) -> bool:
         """Another kind gives other bits. So a run waits a while for its own, but not for its job's actors."""
         request = ticket.request
         timeout_s = math.inf if request.queue_timeout_s is None else request.queue_timeout_s
-        if ticket.processor is None or self._outbox.now - ticket.since >= min(NODE_RETURN_S, timeout_s / 2):
+        nodes, waited_s = self._membership.could_return(), self._outbox.now - ticket.since
+        if ticket.processor is not None:
+            if waited_s >= min(NODE_RETURN_S, timeout_s / 2):
+                return False
+        elif ticket.previous or len(set(self._membership.measurements.processors.values())) < 2:
             return False
+        elif waited_s >= NODE_RETURN_S:  # A new run mixes kinds only if the cluster has no other way.
+            nodes = self._membership.infos()
         own: Counter[str] = Counter()
         for held in self._table.leases.values():
             if held.lease.caller.job == request.caller.job and (
                 held.lease.kind == "actor" or held.lease.in_group
             ):
                 own[held.machine.info.id] += held.slots
-        serving = (
-            node for node in self._membership.could_return() if node.id not in self._membership.draining
-        )
-        room = [(node, node.slots - own[node.id]) for node in serving if self._is_of_its_kind(ticket, node)]
+        serving = (node for node in nodes if node.id not in self._membership.draining)
+        room = self._of_one_kind(ticket, [(node, node.slots - own[node.id]) for node in serving])
         return sum(slots // ticket.slots_per_worker for _, slots in ticket.in_reach(room)) >= ticket.workers
 
     def _is_ready(self, ticket: Ticket, machine: Machine) -> bool:
@@ -460,7 +481,7 @@ class GangQueue:
         """If sound nodes suffice, without those that may be lost or are still loading the libraries."""
         unwell = {*troubled, *ticket.request.avoid, *ticket.request.crashing}
         if ticket.processor is not None:
-            unwell.update(node.id for node, _ in room if not self._is_of_its_kind(ticket, node))
+            unwell.update(node.id for node, _ in room if not self._is_of_kind(ticket.processor, node))
         chosen = {id for id, *_ in ticket.request.wish}.difference(ticket.previous)  # It restarts for these.
         for unready in self._membership.quiet(), set(self._membership.newcomers()) - chosen:
             rest = [each for each in room if each[0].id not in unready]

@@ -62,6 +62,7 @@ class SlotTable:
         self.outdated: dict[str, None] = {}  # Nodes whose orders must be sent again.
         self.to_ask: set[str] = set()  # Those among them that must answer.
         self.version = 0  # Of the last orders that were sent.
+        self.nodes_of: dict[str, set[str]] = {}  # By job: where its attempt has had leases.
         self.on_room: Callable[[Machine], None] = lambda machine: None
         self._by_free: dict[int, OrderedDict[str, Machine]] = {}
         self._lease_prefix = lease_prefix
@@ -119,6 +120,7 @@ class SlotTable:
         held = self.leases[lease.id] = HeldLease(lease, self.machines[lease.node], now)
         held.machine.leases[lease.id] = held
         self.machines.move_to_end(lease.node)
+        self.nodes_of.setdefault(lease.caller.job, set()).add(lease.node)
         self._count(held, lease.slots)
         return held
 

@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 FILE_BYTES = 32 * 2**20
 CHUNK_BYTES = 2**20
 MOST_UNWRITTEN_BYTES, RETRY_S = 4 * 2**20, 0.25
-ENDED_FILES_KEPT = 200
+ENDED_JOBS_KEPT = 200
 ENDED_BYTES_KEPT = 2**30
 SUFFIX, PLAIN_SUFFIX = ".out", ".log"  # The second is of 0.7.0 and earlier.
 CUT_LINE = b"drumline: its node stopped while this attempt ran, so its last output may be missing\n"
@@ -33,9 +33,12 @@ def begin(path: Path, in_use: set[Path]) -> None:
     durable.make_folder(path.parent)
     with contextlib.suppress(FileNotFoundError):  # Another program's start is trimming them too.
         ended = [file for file in path.parent.iterdir() if in_use.isdisjoint({file, file.with_suffix("")})]
-        newer_bytes = 0
-        for count, old in enumerate(sorted(ended, key=lambda file: -file.stat().st_mtime)):
-            if count >= ENDED_FILES_KEPT or newer_bytes > ENDED_BYTES_KEPT:
+        newer_bytes, jobs = 0, {path.name.partition(".")[0]: 0}
+        for old in sorted(ended, key=lambda file: -file.stat().st_mtime):
+            if (
+                jobs.setdefault(old.name.partition(".")[0], len(jobs)) > ENDED_JOBS_KEPT
+                or newer_bytes > ENDED_BYTES_KEPT
+            ):
                 old.unlink()
             else:
                 newer_bytes += old.stat().st_size

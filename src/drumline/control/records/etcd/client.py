@@ -1,8 +1,10 @@
 """The few etcd calls that the records need, through its JSON gateway and off the event loop."""
 
 import asyncio
+import itertools
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import Any, NamedTuple
 
 import requests
@@ -17,7 +19,8 @@ from drumline.rpc.sockets import split_address
 CALL_TIMEOUT_S = 1.5
 # For calls that carry records. etcd itself gives up after 7 s, but their transfer comes on top of that.
 RECORDS_TIMEOUT_S = 30.0
-MOST_KEYS_PER_PAGE = 4**5
+# A page has no limit in bytes, so the next one's count follows the size of the last.
+FIRST_KEYS, MOST_KEYS_PER_PAGE, PAGE_BYTES = 16, 4**5, 4 * 2**20
 
 
 class EtcdError(Exception):
@@ -50,6 +53,10 @@ def _text(data: bytes | str) -> str:
     return b64encode(data.encode() if isinstance(data, str) else data).decode()
 
 
+def _after(prefix: str) -> str:
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
 def _entry(reply: dict[str, Any]) -> KeyValue:
     # The gateway leaves out every field that is empty, zero or false.
     (found,) = reply.get("kvs", [{}])
@@ -72,28 +79,39 @@ class EtcdClient:
     async def get(self, key: str) -> KeyValue:
         return _entry(await self._post("kv/range", {"key": _text(key)}))
 
-    async def scan(self, prefix: str) -> dict[str, bytes]:
-        """Read in pages, all of one revision."""
-        start, end, limit = prefix.encode(), prefix[:-1] + chr(ord(prefix[-1]) + 1), MOST_KEYS_PER_PAGE
+    async def scan(
+        self,
+        prefix: str,
+        bulky: str = "",
+        insist: Callable[[Callable[[], Awaitable[Any]]], Awaitable[Any]] = lambda ask: ask(),
+    ) -> dict[str, bytes]:
+        """Read in pages, all of one revision. Under `bulky`, large values may follow any small one."""
+        edges = [prefix, *([prefix + bulky, _after(prefix + bulky)] if bulky else []), _after(prefix)]
         found: dict[str, bytes] = {}
         revision = 0  # The newest.
+        for number, (first, end) in enumerate(itertools.pairwise(edges)):
+            start, limit, has_more = first.encode(), FIRST_KEYS, True
+            while has_more:
+                query = {"key": _text(start), "range_end": _text(end), "revision": revision}
+                page = await insist(partial(self._page, query, limit))
+                revision, has_more = revision or int(page["header"]["revision"]), page.get("more", False)
+                size, kvs = 1, page.get("kvs", [])
+                for kv in kvs:
+                    key, value = b64decode(kv.get("key", "")), b64decode(kv.get("value", ""))
+                    found[key.decode(errors="replace").removeprefix(prefix)] = value
+                    start, size = key + b"\0", size + len(value)
+                most = 2 * FIRST_KEYS if number == 1 else min(2 * limit, MOST_KEYS_PER_PAGE)
+                limit = max(min(len(kvs) * PAGE_BYTES // size, most), 1)
+        return found
+
+    async def _page(self, query: dict[str, Any], limit: int) -> Any:
         while True:
-            query = {"key": _text(start), "range_end": _text(end), "limit": limit, "revision": revision}
             try:
-                page = await self._post("kv/range", query, RECORDS_TIMEOUT_S)
-            except EtcdError as error:
-                # The gateway of etcd 3.4.16 passes on at most 4 MiB, and a page has no limit in bytes.
+                return await self._post("kv/range", query | {"limit": limit}, RECORDS_TIMEOUT_S)
+            except EtcdError as error:  # The gateway of etcd 3.4.16 passes on at most 4 MiB.
                 if "larger than max" not in str(error) or limit == 1:
                     raise
-                limit //= 4
-                continue
-            revision = revision or int(page["header"]["revision"])
-            for kv in page.get("kvs", []):
-                key = b64decode(kv.get("key", ""))
-                found[key.decode(errors="replace").removeprefix(prefix)] = b64decode(kv.get("value", ""))
-                start = key + b"\0"
-            if not page.get("more"):
-                return found
+                limit = max(limit // 4, 1)
 
     async def change_if(
         self,

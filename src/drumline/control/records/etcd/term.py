@@ -24,6 +24,7 @@ PREFIX = "drumline/"
 HEAD_KEY, RECORD_PREFIX = f"{PREFIX}head", f"{PREFIX}records/"
 QUORUM_TIMEOUT_S = 5.0  # Without a quorum, before a leader steps down. Outlasts an election in etcd.
 RETRY_INTERVAL_S = 0.1
+_BULKY = f"{schema.CallRecord.folder}/"
 
 
 class Head(Struct, frozen=True):
@@ -68,7 +69,7 @@ def _check_of(fields: dict[str, Any]) -> str:
 
 async def check_records(client: EtcdClient) -> None:
     """Raises `DamagedError` if this member's records are not those that its head describes."""
-    found = {PREFIX + key: value for key, value in (await client.scan(PREFIX)).items()}
+    found = {PREFIX + key: value for key, value in (await client.scan(PREFIX, f"records/{_BULKY}")).items()}
     records = {key.removeprefix(RECORD_PREFIX): found[key] for key in found if key.startswith(RECORD_PREFIX)}
     Digests(records, Head.of(found.get(HEAD_KEY)).digest)
 
@@ -129,12 +130,11 @@ class EtcdTerm:
             return (await self._load())[0]
 
     async def _load(self) -> tuple[dict[str, bytes], Digests]:
-        async def read() -> dict[str, bytes] | None:
-            records = await self._client.scan(RECORD_PREFIX)
-            # Every write moves the head, so if it has not moved these are this term's records.
-            return records if (await self._client.get(HEAD_KEY)).value == self._head.encode() else None
+        async def is_head_unmoved() -> bool | None:
+            return (await self._client.get(HEAD_KEY)).value == self._head.encode() or None
 
-        records = await self._until_answered(read)
+        records = await self._client.scan(RECORD_PREFIX, _BULKY, self._until_answered)
+        await self._until_answered(is_head_unmoved)  # Every write moves it, so these are this term's records.
         try:
             self._digests = Digests(records, self._head.digest)
         except DamagedError as error:
