@@ -9,7 +9,8 @@ sent no checksum under Object Lock.
 **Cause.** `deltalake` has its own client. It takes a name for a URL, and fills in each setting that it is not given from the
 environment.
 
-**Fix.** `lake/delta_store.py` decides all of it. Names are escaped, or refused if the library would resolve them. An empty token
+**Fix.** `lake/delta_store.py` decides all of it. A name's escapes are decoded once, as other tools do, and the key is
+escaped for the library, or refused if that would resolve it. An empty token
 is sent as an empty header, so "none" cannot be stated, and the variables are hidden from native code during each call. The region
 is the one that botocore is sent to. A checksum is added once the store has refused an upload without one, since some stores
 refuse the library's kind. Copying the log through our own client was weighed: it needs deletion vectors, sidecars and the log's

@@ -159,6 +159,6 @@ def test_a_folder_of_text_files_may_have_several_null_keys(tmp_path):
 
 @pytest.mark.parametrize("format", ["parquet", "delta"])
 def test_a_texts_bounds_are_not_compared_in_an_enums_order(tmp_path, format):
-    getattr(dl.from_polars(pl.DataFrame({"level": ["high", "low"]})), f"write_{format}")(tmp_path)
+    getattr(pl.DataFrame({"level": ["high", "low"]}), f"write_{format}")(path := str(tmp_path / "levels"))
     is_low = pl.col("level") == pl.lit("low", pl.Enum(["low", "middle", "high"]))
-    assert getattr(dl, f"read_{format}")(tmp_path).filter(is_low).count() == 1
+    assert getattr(dl, f"read_{format}")(path).filter(is_low).count() == 1

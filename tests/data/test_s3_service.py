@@ -319,3 +319,13 @@ def test_status_400_blames_the_keys_only_if_its_code_does(s3, code, blames_keys)
     with pytest.raises(dl.InputError, match=code) as refusal:
         dl.read_csv("s3://b/logs", storage_options=s3.options())
     assert ("keys" in str(refusal.value)) == blames_keys
+
+
+def test_a_listing_has_no_gap_behind_a_proxy_that_hides_the_stores_name(s3, monkeypatch):
+    def with_gap(client, folder, recursive, start="", real=S3Client._pages):
+        return (e for e in real(client, folder, recursive, start) if not (recursive and "/b/5" in e.path))
+
+    s3.name, s3.objects["in/a/4.csv"], s3.objects["in/b/5.csv"] = "nginx", b"n\n4\n", b"n\n5\n"
+    monkeypatch.setattr(S3Client, "_pages", with_gap)
+    monkeypatch.setattr(s3_client, "_skipping", set())
+    assert read(numbers(s3.options())).height == 6

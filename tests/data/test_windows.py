@@ -145,6 +145,9 @@ def test_mistakes_with_windows_of_time_name_the_call():
     assert "__drumline" not in str(raised.value)
     with pytest.raises(dl.PlanError, match=r"Use agg"):
         days.sum()
+    for period in "3i", "-1d":
+        with pytest.raises(dl.PlanError, match=r"rolling: .*(length|positive)"):
+            days.rows.rolling("when", period=period).len()
     with pytest.raises(dl.PlanError, match="join: maintain_order"):
         days.rows.join(days.rows, on="k", maintain_order="left")
 

@@ -36,6 +36,7 @@ class FakeS3:
     def __init__(self, port):
         self.url = f"http://127.0.0.1:{port}"
         self.objects, self.requests, self.granted = {}, [], []
+        self.name = "AmazonS3"  # In its `Server` header.
         self.uploads = {}  # The open ones' bytes, by their ids.
         self.refuse = lambda request: None
         self.lock, self.is_conditional = threading.Lock(), True
@@ -61,6 +62,9 @@ def serve():
 class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
+
+    def version_string(self):
+        return self.server.s3.name
 
     def setup(self):
         super().setup()

@@ -55,7 +55,7 @@ class MemoryS3:
         return {
             "Contents": files,
             "CommonPrefixes": list(folders.values()),
-            "ResponseMetadata": {"HTTPHeaders": {}},
+            "ResponseMetadata": {"HTTPHeaders": {"server": "AmazonS3"}},
         }
 
     def put_object(self, Bucket, Key, Body, IfNoneMatch=None, ContentMD5=None):

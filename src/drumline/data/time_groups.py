@@ -78,6 +78,8 @@ class TimeGroups:
 
 
 def rolling(groups: TimeGroups, aggregates: Sequence[pl.Expr], **window: Any) -> "Dataset":
+    if _parsed("rolling", window["period"], groups.rows.schema[groups.time])["negative"]:
+        raise PlanError("rolling: period must be positive. To look ahead, pass offset=.")
     windows = (each.rolling(groups.time, **window) for each in aggregates)
     keys = list(groups.keys.values())
     return groups.rows.select(
@@ -97,8 +99,8 @@ def dynamic(
     """Repeats each row for each of its windows. As in Polars, a key's first time says where those begin."""
     dtype, keys = groups.rows.schema[groups.time], list(groups.keys.values())
     exact = pl.Int64() if dtype.is_integer() else pl.Datetime("us") if dtype == pl.Date else dtype
-    every = _parsed(lengths[0], dtype)
-    period, offset = _parsed(lengths[1] or lengths[0], dtype), lengths[2] and _parsed(lengths[2], dtype)
+    every, period = (_parsed(groups.operator, each or lengths[0], dtype) for each in lengths[:2])
+    offset = lengths[2] and _parsed(groups.operator, lengths[2], dtype)
     if any(each["negative"] or not ticks_in(each, exact) for each in (every, period)):
         raise PlanError("group_by_dynamic: every and period must be positive.")
     time, first, step = pl.col(groups.time).cast(exact), pl.col(_FIRST), pl.col(_STEP)
@@ -135,12 +137,10 @@ def dynamic(
     return found.select(*groups.named_keys(), *named, *found.columns[len(keys) + 3 :])
 
 
-def _parsed(length: Length, dtype: pl.DataType) -> Tree:
+def _parsed(operator: str, length: Length, dtype: pl.DataType) -> Tree:
     duration: Tree = to_tree(pl.len().rolling("", period=length))["Rolling"]["period"]
     if duration["parsed_int"] != dtype.is_integer():
-        raise PlanError(
-            f"group_by_dynamic: {length!r} is no length of {dtype} times. Integers take such as '5i'."
-        )
+        raise PlanError(f"{operator}: {length!r} is no length of {dtype} times. Integers take such as '5i'.")
     return duration
 
 

@@ -104,7 +104,9 @@ class S3Client:
         query = {"Bucket": bucket, "Prefix": prefix} | ({} if recursive else {"Delimiter": "/"})
         while True:
             page = self._request(lambda s3: s3.list_objects_v2(**query))
-            if "seaweedfs" in page["ResponseMetadata"]["HTTPHeaders"].get("server", "").lower():
+            # A proxy may hide which store it is, so only these two are known to list everything.
+            server = page["ResponseMetadata"]["HTTPHeaders"].get("server", "")
+            if self._settings.endpoint.url and not server.startswith(("AmazonS3", "MinIO")):
                 _skipping.add(self._settings.endpoint)
             yield from (_file(bucket, item["Key"], item["Size"], item) for item in page.get("Contents", ()))
             yield from (f"{SCHEME}{bucket}/{item['Prefix'][:-1]}" for item in page.get("CommonPrefixes", ()))

@@ -3,6 +3,7 @@
 import json
 import pickle
 import re
+from urllib.parse import unquote
 
 import deltalake
 import pyarrow as pa
@@ -104,10 +105,10 @@ def round_trip(cluster, url, options, **variables):
     cluster.run(cluster.write(ROUND_TRIP), url, json.dumps(options), json.dumps(variables))
 
 
-@pytest.mark.parametrize("name", ["line#1", "at=06%3A00/a b?ü"])
+@pytest.mark.parametrize("name", ["line#1", "at=06%253A00/a%20b?ü"])
 def test_the_log_lies_with_the_files_whatever_their_name(shared_cluster, s3_store, name):
     round_trip(shared_cluster, f"s3://b/{name}", s3_store.options())
-    assert {re.split("/_delta_log/|/drumline-", key)[0] for key in s3_store.objects} == {name}
+    assert {re.split("/_delta_log/|/drumline-", key)[0] for key in s3_store.objects} == {unquote(name)}
 
 
 def test_a_name_that_the_library_would_resolve_is_refused(s3_store):

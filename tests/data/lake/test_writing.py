@@ -206,6 +206,7 @@ def test_types_keep_their_values(tmp_path):
         (pl.Series([1]).cast(pl.Datetime("ns")), "cannot hold"),
         (pl.Series([[1]]).cast(pl.List(pl.Duration)), "which Delta Lake lacks"),
         (pl.Series([None]), "which Delta Lake lacks"),
+        (pl.Series([{"id": 1, "Id": 2}]), "letter case"),
     ],
 )
 def test_a_value_that_a_table_cannot_hold_is_refused(tmp_path, column, message):

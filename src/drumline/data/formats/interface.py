@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any, Protocol
 
 import polars as pl
@@ -59,10 +60,17 @@ class ReadRequest:
         values = partition_values(folder, wanted)
         return rows.with_columns(cs.by_name(each.name).fill_null(constant(each)) for each in values)
 
+    @cached_property
+    def _has_texts_and_enums(self) -> bool:
+        """Polars would test a text's bounds in an Enum's order, and skip rows that pass."""
+        if self.predicate is None or '{"Enum":' not in self.predicate.meta.serialize(format="json"):
+            return False
+        return any(self.schema.get(name) == pl.String for name in self.predicate.meta.root_names())
+
     def finish(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """From the needed columns to the result."""
         rows = rows.with_columns(self.constants) if self.constants else rows
-        rows = spelled_out(rows) if self.has_function else rows
+        rows = spelled_out(rows) if self.has_function or self._has_texts_and_enums else rows
         rows = rows if self.predicate is None else rows.filter(self.predicate)
         rows = rows if self.options.key_test is None else rows.filter(self.options.key_test)
         return rows.select(cs.by_name(self.columns))

@@ -2,7 +2,7 @@
 
 import os
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -38,6 +38,7 @@ def table_type(name: str, dtype: Any) -> Any:
     if isinstance(dtype, pl.List | pl.Array):
         return pl.List(table_type(name, dtype.inner))
     if isinstance(dtype, pl.Struct) and dtype.fields:
+        _check_names([each.name for each in dtype.fields])
         return pl.Struct({each.name: table_type(name, each.dtype) for each in dtype.fields})
     if isinstance(dtype, pl.Map):
         return pl.Map(table_type(name, dtype.key), table_type(name, dtype.value))
@@ -48,6 +49,11 @@ def table_type(name: str, dtype: Any) -> Any:
     if (own := _WIDER.get(dtype.base_type(), dtype)) not in _TYPES:
         raise PlanError(f"write_delta: {name!r} has the type {dtype}, which Delta Lake lacks. Cast it.")
     return own
+
+
+def _check_names(names: Sequence[str]) -> None:
+    if len(set(map(str.lower, names))) < len(names):
+        raise PlanError("write_delta: Delta Lake takes no names that differ only in letter case.")
 
 
 def _is_akin(own: Any, theirs: Any) -> bool:
@@ -76,8 +82,7 @@ class Shape:
     stated: Stated = field(default=STATED_COLUMNS, compare=False)
 
     def __post_init__(self) -> None:
-        if len({name.lower() for name in self.schema}) < len(self.schema):
-            raise PlanError("write_delta: Delta Lake takes no names that differ only in letter case.")
+        _check_names(self.schema.names())
         for key in self.keys:
             if key not in self.schema:
                 raise PlanError(f"write_delta: partition_by names {key!r}, which is not a column.")

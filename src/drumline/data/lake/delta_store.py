@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from drumline.errors import PlanError
 from drumline.s3.client import SCHEME, S3Client, ca_bundle
@@ -26,6 +26,11 @@ _Bucket = tuple[S3Endpoint, str]
 _regions: dict[_Bucket, str | None] = {}  # Where the store has sent us.
 _wants_checksums: set[_Bucket] = set()  # As Object Lock does. Other stores may refuse the library's.
 _hidden, _hiding = Counter[str](), threading.Lock()
+
+
+def unescaped(name: str) -> str:
+    """Other tools take a table's `s3://` name for a URL. From here on it is a key, letter for letter."""
+    return unquote(name) if name.startswith(("s3://", "s3a://")) else name
 
 
 def with_store(

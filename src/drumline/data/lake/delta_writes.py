@@ -25,6 +25,7 @@ from drumline.data.lake.delta_log import Version, check_removable
 from drumline.data.lake.delta_merge import Merge
 from drumline.data.lake.delta_reads import SeenTable
 from drumline.data.lake.delta_rows import NewFile, Shape, WriteDelta, is_among, table_type
+from drumline.data.lake.delta_store import unescaped
 from drumline.data.lake.listing import FILES
 from drumline.data.lake.snapshot import Entry
 from drumline.data.logical.pinning import pin
@@ -71,6 +72,7 @@ class Target(NamedTuple):
 @delaying_exit()
 def write(plan: Plan, target: Target) -> None:
     refuse_in_a_workers_import("write_delta")
+    target = target._replace(name=unescaped(target.name))
     if target.mode not in _MODES:
         raise PlanError(f"write_delta: mode must be one of {_MODES}, not {target.mode!r}.")
     if bool(target.on) != (target.mode == "merge"):

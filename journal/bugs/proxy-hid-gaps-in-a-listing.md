@@ -1,0 +1,12 @@
+# A proxy hid the gaps in SeaweedFS's listings
+
+**Found by** the manual's own limits.
+
+**How it showed.** Behind a proxy that replaces the `Server` header, files could be missed.
+
+**Cause.** The gaps were filled only if that header named SeaweedFS.
+
+**Fix.** They are filled unless it names Amazon or MinIO. On any other store that costs a listing for each folder that has other
+folders.
+
+**Test.** `test_a_listing_has_no_gap_behind_a_proxy_that_hides_the_stores_name` in `tests/data/test_s3_service.py`.
