@@ -1,6 +1,7 @@
 """After a restart or a resume, a loop's files are as a run without one leaves them."""
 
 import csv
+import gc
 import gzip
 import logging
 import os
@@ -17,6 +18,7 @@ import numpy as np
 import pytest
 
 import drumline as dl
+from drumline.training.member.carried import buffers
 from tests.training.programs import began_at, crash_once_saved
 
 pytestmark = pytest.mark.usefixtures("connected")
@@ -122,6 +124,40 @@ def test_a_rotating_logger_goes_on_in_its_newest_file():
     assert b"".join(files[name] for name in sorted(files, reverse=True)).split() == [
         b"%d" % n for n in range(20)
     ]
+
+
+def test_a_log_is_flushed_after_the_collector_has_been_frozen(tmp_path):
+    def fit(gang):
+        with open(tmp_path / "log", "a") as log:
+            for step in steps(gang, "frozen"):
+                print(step, file=log)
+                gc.freeze()
+
+    train(fit, "frozen")
+    assert (tmp_path / "log").read_text().split() == list(map(str, range(20)))
+
+
+def test_a_file_of_a_set_size_goes_on_at_its_position(tmp_path):
+    def fit(gang):
+        with open(tmp_path / "sized", "wb") as out:
+            out.truncate(20)
+            for step in steps(gang, "sized"):
+                out.write(bytes([step]))
+
+    train(fit, "sized")
+    assert (tmp_path / "sized").read_bytes() == bytes(range(20))
+
+
+def test_a_large_temporary_file_that_is_only_read_is_not_copied():
+    with tempfile.TemporaryFile() as file:
+        file.truncate(buffers.MOST_COPIED_BYTES + 1)
+        first = buffers.state_of(file)
+        file.read(3)
+        assert (state := buffers.state_of(file, first)) == (first[0], 3) and len(first[0]) < 100
+        file.write(b"x")
+        assert buffers.state_of(file, first)[0][3:4] == b"x"
+        with pytest.raises(dl.ResumeError, match="temporary file"):
+            buffers.set_state(file, state)
 
 
 def test_a_pools_work_holds_back_a_checkpoint():

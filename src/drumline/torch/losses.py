@@ -58,7 +58,7 @@ def mean_by(gang: Gang, mean: torch.Tensor, weight: SupportsFloat) -> torch.Tens
         factor = _factor(gang, rows or 0, own)
         scaled = mean * factor if own else mean.nan_to_num() * 0
     else:
-        scaled = mean.clone()
+        scaled = mean.clone() if own else mean.nan_to_num()
         counted = _counted_outside_a_batch(gang)
         scaled.register_hook(lambda gradient: gradient * _factor(gang, counted(), own))  # type: ignore[no-untyped-call]
     if scaled.grad_fn:

@@ -5,13 +5,18 @@ import array
 import contextlib
 import csv
 import gc
+import hashlib
 import io
 import os
 import stat
-from pathlib import Path
 from tempfile import SpooledTemporaryFile
 from typing import Any
 
+from xxhash import xxh3_128
+
+from drumline.errors import ResumeError
+
+MOST_COPIED_BYTES = 2**23
 BYTES = frozenset({bytearray, array.array})
 CLASSES = BYTES | {io.StringIO, io.BytesIO}
 _STREAMS = io.TextIOWrapper, io.BufferedRandom, io.BufferedWriter, io.FileIO, SpooledTemporaryFile
@@ -21,8 +26,11 @@ def is_buffer(obj: Any) -> bool:
     return type(obj) in CLASSES or _bytes_behind(obj) is not None
 
 
-def state_of(obj: Any) -> Any:
-    """None for any other object, and for a closed file."""
+def state_of(obj: Any, first: Any = None) -> Any:
+    """None for any other object, and for a closed file.
+
+    A digest stands for a large temporary file, unless it differs from that in its `first` state.
+    """
     if type(obj) in BYTES:
         return bytes(obj)
     if type(obj) in CLASSES:
@@ -30,10 +38,15 @@ def state_of(obj: Any) -> Any:
     if (inner := _bytes_behind(obj)) is None:
         return None
     obj.flush()
-    is_in_memory = type(inner) is io.BytesIO
-    return inner.getvalue() if is_in_memory else Path(
-        f"/proc/self/fd/{inner.fileno()}"
-    ).read_bytes(), obj.tell()
+    if type(inner) is io.BytesIO:
+        return inner.getvalue(), obj.tell()
+    with open(f"/proc/self/fd/{inner.fileno()}", "rb") as file:
+        if os.fstat(file.fileno()).st_size > MOST_COPIED_BYTES:
+            digest = hashlib.file_digest(file, xxh3_128).hexdigest()  # type: ignore[arg-type]
+            if first is None or first[0] == digest:
+                return digest, obj.tell()
+            file.seek(0)
+        return file.read(), obj.tell()
 
 
 def is_writer(obj: Any) -> bool:
@@ -60,6 +73,12 @@ def set_state(obj: Any, state: Any) -> None:
         obj[:] = array.array(obj.typecode, state) if isinstance(obj, array.array) else state
     elif type(obj) in CLASSES:
         obj.__setstate__(state)
+    elif type(state[0]) is str:
+        if state_of(obj)[0] != state[0]:
+            raise ResumeError(
+                "set-up has filled a large temporary file otherwise than at first. The checkpoint is kept"
+            )
+        obj.seek(state[1])
     else:
         (data, position), inner = state, _bytes_behind(obj)
         obj.seek(0)

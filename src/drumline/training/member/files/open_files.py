@@ -45,6 +45,7 @@ class Buffers:
 
     def __init__(self) -> None:
         self._streams: WeakSet[io.IOBase] = WeakSet()
+        self._encoders: WeakSet[io.IOBase] = WeakSet()  # Streams with a state of their own, such as gzip's.
         self.obstacle: str | None = None  # Why a new process could not go on with the last flush's files.
 
     def flush(self, is_wanted: Callable[[str], bool]) -> list[OpenFile]:
@@ -54,16 +55,19 @@ class Buffers:
         get a wrapper at any time, so it is asked anew.
         """
         found = {each.fd: each for each in open_files() if each.is_written and is_wanted(each.path)}
-        self._streams, encoded, is_in_transaction = WeakSet(), set(), False
+        known = [*self._streams, *self._encoders]  # The collector omits what `gc.freeze` has set aside.
+        self._streams, self._encoders, is_in_transaction = WeakSet(), WeakSet(), False
         connection = getattr(sys.modules.get("sqlite3"), "Connection", _ANY_STREAM)
-        for each in _instances_of(_ANY_STREAM, connection) if found else ():
+        each: Any
+        for each in known + _instances_of(_ANY_STREAM, connection) if found else ():
             with contextlib.suppress(Exception):  # It is closed, or has no descriptor.
                 if not issubclass(type(each), _ANY_STREAM):
                     is_in_transaction |= each.in_transaction
                 elif each.fileno() in found:
                     is_plain = type(each) in _PLAIN and type(getattr(each, "buffer", each)) in _PLAIN
-                    self._streams.add(each) if is_plain else encoded.add(each.fileno())
+                    (self._streams if is_plain else self._encoders).add(each)
         plain = {each.fileno() for each in _still_open(self._streams)}
+        encoded = {each.fileno() for each in _still_open(self._encoders)}
         for each in _still_open(self._streams):
             with contextlib.suppress(ValueError, OSError):  # Its owner meets the error again.
                 each.flush()

@@ -26,7 +26,7 @@ from drumline.training.member.driver_link import DriverLink
 from drumline.training.member.files import judge, lost_files, path_tests, unwatched_files
 from drumline.training.member.files.judge import Saved
 from drumline.training.member.files.mailbox import HEAD_BYTES, Mailbox, Terms
-from drumline.training.member.files.open_files import Buffers, open_files
+from drumline.training.member.files.open_files import Buffers, OpenFile, open_files
 from drumline.training.member.files.set_up_reads import SetUpReads
 from drumline.training.messages import Launch
 
@@ -50,6 +50,7 @@ class FileWatch:
         self._of_set_up: dict[str, int | None] | None = None  # The first digests of the files that it wrote.
         self._doubted_from: float | None = None
         self._are_measured = True  # Up to format 7, a size may be that of an earlier checkpoint.
+        self._positions: dict[str, list[int]] = {}  # Of each open file's writers.
         self._unsynced: set[str] = set()
         self._mailbox: Mailbox | None = None
         self._is_on = False  # From the loop's beginning.
@@ -123,7 +124,7 @@ class FileWatch:
                 path := terms.path_of(name) if "changed" in state else os.path.realpath(name)
             ):
                 self._saved[terms.name_of(path)] = saved
-        self._are_measured = "are measured" in state
+        self._are_measured, self._positions = "are measured" in state, state.get("positions", {})
         statuses = state.get("statuses", {}).items()
         self._statuses = {name: Status(*each) for name, each in statuses if name in self._saved}
         if launch.sender.replica:
@@ -161,9 +162,11 @@ class FileWatch:
         if self.follows_a_start:
             held = self._buffers.flush(self._is_watched) if self._saved else []
             paths = self._ask("put_back", self._saved, self._are_measured)
-            self._buffers.move(
-                {each.fd: os.lseek(each.fd, 0, os.SEEK_END) for each in held if each.path in paths}
-            )
+            positions = {each.fd: os.lseek(each.fd, 0, os.SEEK_END) for each in held if each.path in paths}
+            for name, own in self._by_name(held).items():
+                saved = zip(own, self._positions.get(name, ()), strict=False)
+                positions |= {fd: at for fd, at in saved if at <= os.fstat(fd).st_size}
+            self._buffers.move(positions)
             if self._has_checkpoint:
                 self._shift()
 
@@ -194,6 +197,8 @@ class FileWatch:
             self._of_set_up = self._ask("digests_of_set_up")
         if self.changes:
             held = self._buffers.flush(self._is_watched)
+            by_name = self._by_name(held).items()
+            self._positions = {name: [os.lseek(fd, 0, os.SEEK_CUR) for fd in own] for name, own in by_name}
             changed = self._ask("save", {self._terms.name_of(each.path) for each in held})
             for name, now in changed.items():
                 self._statuses.pop(name, None)
@@ -210,7 +215,7 @@ class FileWatch:
             "statuses": statuses,
             "of set-up": self._of_set_up or {},
         }
-        state |= {"are measured": bool(self._saved)}
+        state |= {"are measured": bool(self._saved), "positions": self._positions}
         return state | ({} if self._doubted_from is None else {"doubted from": self._doubted_from})
 
     def sync(self, others: Iterable[str]) -> None:
@@ -235,6 +240,13 @@ class FileWatch:
             flags[each.path] = os.O_RDWR if is_both else each.flags
         self._ask("begin", self._with_imports(), self._missing, self._log_sizes, flags)
         self.check()
+
+    def _by_name(self, held: list[OpenFile]) -> dict[str, list[int]]:
+        """The descriptors that do not append."""
+        found: dict[str, list[int]] = {}
+        for each in sorted(each for each in held if not each.flags & os.O_APPEND):
+            found.setdefault(self._terms.name_of(each.path), []).append(each.fd)
+        return found
 
     def _with_imports(self) -> Terms:
         imports = tuple(map(os.path.realpath, sys.path))
