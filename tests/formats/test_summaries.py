@@ -16,7 +16,8 @@ from tests.control.harness import Bench
 STEP = StepRecord(Position(1, 5, 15, 8, 3), "a1", {"tracked 'weights'": "d1"}, "m1", ["fit.reader (Reader)"])
 SUMMARIES = {
     1: StoredSummaries("r1", "digest", 2),  # Its samples are not read.
-    2: StoredSummaries("r1", "digest", 2, [STEP], {"settings": "d2"}),
+    2: StoredSummaries("r1", "digest", 2, [], {"settings": "d2"}),  # Nor are its steps.
+    3: StoredSummaries("r1", "digest", 2, [STEP], {"settings": "d2"}, STEP),
 }
 
 

@@ -237,6 +237,13 @@ def assigned_by_a_closure(gang, epochs, fault):
         step(gain)
 
 
+def beside_a_namesake_that_is_not_used_again(gang, epochs, fault):
+    model = SimpleNamespace(best=(best := np.zeros(1)))
+    gang.track(best=best)
+    for gain in steps(gang, epochs, fault):
+        model.best = model.best + gain
+
+
 def chosen_below_the_loop(gang, epochs, fault):
     other = SimpleNamespace(best=(best := np.zeros(1)))
     gang.track(best=best)
@@ -252,7 +259,7 @@ def chosen_below_the_loop(gang, epochs, fault):
         *(tracked_by_the_helper_that_made_it, in_a_dict_that_is_replaced, in_a_tuple_that_is_replaced),
         *(far_down, in_a_dict_that_is_only_assigned, given_to_a_helper_that_has_the_loop),
         *(changed_after_that_helper, passed_over_by_a_for_loop, tracked_by_a_helper_in_the_loop),
-        *(assigned_by_a_closure, chosen_below_the_loop),
+        *(assigned_by_a_closure, chosen_below_the_loop, beside_a_namesake_that_is_not_used_again),
     ],
 )
 def test_it_follows_the_ways_to_its_object(loop, way):

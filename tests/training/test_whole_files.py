@@ -148,12 +148,27 @@ def test_a_file_of_a_set_size_goes_on_at_its_position(tmp_path):
     assert (tmp_path / "sized").read_bytes() == bytes(range(20))
 
 
+def test_a_temporary_text_that_is_read_by_the_line_keeps_its_place():
+    def fit(gang):
+        lines, seen = TEMPORARY["text"](gang), []
+        lines.writelines(f"{each}\n" for each in range(20))
+        lines.seek(0)
+        for _ in steps(gang, "lines", at=99):
+            if (gang.generation, gang.step) == (0, 13):
+                os._exit(1)
+            seen.append(int(next(lines)))
+        return seen
+
+    assert train(fit, "lines") == list(range(20))
+
+
 def test_a_large_temporary_file_that_is_only_read_is_not_copied():
     with tempfile.TemporaryFile() as file:
         file.truncate(buffers.MOST_COPIED_BYTES + 1)
         first = buffers.state_of(file)
         file.read(3)
-        assert (state := buffers.state_of(file, first)) == (first[0], 3) and len(first[0]) < 100
+        state = buffers.state_of(file, first)
+        assert state == (first[0], 3) and len(first[0]) < 100
         file.write(b"x")
         assert buffers.state_of(file, first)[0][3:4] == b"x"
         with pytest.raises(dl.ResumeError, match="temporary file"):

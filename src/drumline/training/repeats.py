@@ -19,7 +19,7 @@ from drumline.training.checkpoints.format import Position
 from drumline.training.messages import StepSummary
 
 SUMMARISED_STEPS = 3
-VERSION = 2
+VERSION = 3
 LIBRARY_PREFIX = "the library "  # Begins the name of a digest that is not of a variable.
 NAMES_SHOWN = 5
 
@@ -117,7 +117,9 @@ class StoredSummaries(Struct, frozen=True):
             raise ResumeError(
                 f"the run's summaries have format {data[0]}, and this Drumline reads 1 to {VERSION}"
             )
-        return msgspec.msgpack.decode(zlib.decompress(data[1:]), type=cls)
+        stored = msgspec.msgpack.decode(zlib.decompress(data[1:]), type=cls)
+        # Up to version 2, a digest may be of an object that its tracked name had stayed behind with.
+        return stored if data[0] > 2 else msgspec.structs.replace(stored, steps=[], last=None)
 
 
 class Repeats:

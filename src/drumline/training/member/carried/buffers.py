@@ -29,7 +29,8 @@ def is_buffer(obj: Any) -> bool:
 def state_of(obj: Any, first: Any = None) -> Any:
     """None for any other object, and for a closed file.
 
-    A digest stands for a large temporary file, unless it differs from that in its `first` state.
+    A temporary file has its bytes and its position, or None if that is unknown. A digest stands for the
+    bytes of a large one, unless it differs from that in its `first` state.
     """
     if type(obj) in BYTES:
         return bytes(obj)
@@ -37,16 +38,20 @@ def state_of(obj: Any, first: Any = None) -> Any:
         return None if obj.closed else obj.__getstate__()
     if (inner := _bytes_behind(obj)) is None:
         return None
+    try:
+        position = obj.tell()
+    except OSError:  # After `next`, a text file does not say. A flush would make it say something wrong.
+        return b"", None
     obj.flush()
     if type(inner) is io.BytesIO:
-        return inner.getvalue(), obj.tell()
+        return inner.getvalue(), position
     with open(f"/proc/self/fd/{inner.fileno()}", "rb") as file:
         if os.fstat(file.fileno()).st_size > MOST_COPIED_BYTES:
-            digest = hashlib.file_digest(file, xxh3_128).hexdigest()  # type: ignore[arg-type]
+            digest = hashlib.file_digest(file, xxh3_128).hexdigest()
             if first is None or first[0] == digest:
-                return digest, obj.tell()
+                return digest, position
             file.seek(0)
-        return file.read(), obj.tell()
+        return file.read(), position
 
 
 def is_writer(obj: Any) -> bool:
@@ -79,7 +84,7 @@ def set_state(obj: Any, state: Any) -> None:
                 "set-up has filled a large temporary file otherwise than at first. The checkpoint is kept"
             )
         obj.seek(state[1])
-    else:
+    elif state[1] is not None:
         (data, position), inner = state, _bytes_behind(obj)
         obj.seek(0)
         obj.truncate()

@@ -74,13 +74,14 @@ class Judge:
         self._take(terms)
         self._saved_files, self._of_set_up = SavedFiles(checkpoint) if checkpoint else None, first
 
-    def put_back(self, saved: dict[str, Saved], may_cut: bool) -> list[str]:
+    def put_back(self, saved: dict[str, Saved], measured: set[str]) -> list[str]:
         """Ends the guard. Returns the paths of those files that it has put back."""
         files, self._saved_files, paths = self._saved_files, None, []
         for name, (size, digest) in saved.items() if files else ():
             path = self._terms.path_of(name)
             if files and files.has_copy(path):
-                files.put_back(path, size if may_cut and digest is None and self._is_alone(path) else None)
+                may_cut = name in measured and digest is None and self._is_alone(path)
+                files.put_back(path, size if may_cut else None)
                 paths.append(path)
                 self._lines.forget(path)
                 if digest is None:

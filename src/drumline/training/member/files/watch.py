@@ -49,7 +49,7 @@ class FileWatch:
         self._saved: dict[str, Saved] = {}
         self._of_set_up: dict[str, int | None] | None = None  # The first digests of the files that it wrote.
         self._doubted_from: float | None = None
-        self._are_measured = True  # Up to format 7, a size may be that of an earlier checkpoint.
+        self._are_measured = True  # Whether the checkpoint has measured all of its files.
         self._positions: dict[str, list[int]] = {}  # Of each open file's writers.
         self._unsynced: set[str] = set()
         self._mailbox: Mailbox | None = None
@@ -161,7 +161,11 @@ class FileWatch:
         """Call once no rank has code left that runs again. Its files become what saved steps left."""
         if self.follows_a_start:
             held = self._buffers.flush(self._is_watched) if self._saved else []
-            paths = self._ask("put_back", self._saved, self._are_measured)
+            # Up to format 7, only the files that were open had their sizes measured anew.
+            measured = (
+                self._saved.keys() if self._are_measured else (self._terms.name_of(e.path) for e in held)
+            )
+            paths = self._ask("put_back", self._saved, set(measured))
             positions = {each.fd: os.lseek(each.fd, 0, os.SEEK_END) for each in held if each.path in paths}
             for name, own in self._by_name(held).items():
                 saved = zip(own, self._positions.get(name, ()), strict=False)
@@ -234,6 +238,7 @@ class FileWatch:
         self._leave_out([each.path for each in mappings.writable_files()])  # `MappedFiles` watches those.
         self._forget_those_there()
         self._shift()
+        self._buffers.flush(self._is_watched)  # So their streams are known before any `gc.freeze`.
         flags: dict[str, int] = {}
         for each in open_files():
             is_both = flags.get(each.path, each.flags) & os.O_ACCMODE != each.flags & os.O_ACCMODE
