@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from drumline.training.collectives.connect import Listener
+from drumline.training.collectives.relay.flags import FlagAgreement
 from drumline.training.collectives.relay.frames import NO_BYTES, Header, Kind
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.collectives.relay.reports import LinkLost, RelayProgress
@@ -64,6 +65,15 @@ def test_a_copy_that_is_known_to_have_missed_sums_does_not_take_over():
     state = with_replica()
     report_for(state, 2, c0=67, c1=67, c2=26)
     assert kinds(state.handle(m.Lost(0, "lost", None)), m.Lead, m.Escalate) == [m.Escalate(None)]
+
+
+@pytest.mark.parametrize("led", [False, True])
+def test_a_survivor_adds_no_flags_to_a_call_that_its_lost_twin_may_have_made(led):
+    """One hub may have counted the twin's part, and another would count this one."""
+    agreement = FlagAgreement(lambda *_: None)
+    agreement.use({2}, leads=led)
+    agreement.use(set(), leads=True)
+    assert [agreement.flags_for(call, wanted=1, newest=call) for call in (7, 8, 9)] == [0, 0, 1]
 
 
 def test_copies_that_wait_for_a_slow_rank_have_missed_nothing():

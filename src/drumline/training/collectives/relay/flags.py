@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from drumline.training.collectives.relay.frames import NO_BYTES, Header, Kind, Send
 
 MOST_CALLS_AHEAD = 256
+CALLS_OF_A_LOST_TWIN = 2  # From the newest that is known here. It may have sent its parts of these.
 
 
 @dataclass
@@ -30,10 +31,12 @@ class FlagAgreement:
         self._proposal: _Proposal | None = None
         self._accepted: dict[int, int] = {}  # The proposer, by call.
         self._planned: dict[int, int] = {}  # Flags, by call.
+        self._has_lost_twin, self._alone_from = False, 0
 
     def use(self, twins: Collection[int], leads: bool) -> None:
         if (set(twins), leads) != (self._twins, self._leads):
             self._cancel()
+        self._has_lost_twin |= bool(self._twins - set(twins))
         self._twins, self._leads = set(twins), leads
         self._accepted = {call: relay for call, relay in self._accepted.items() if relay in twins}
 
@@ -55,8 +58,10 @@ class FlagAgreement:
         if self._proposal and self._proposal.call <= call:
             self._cancel()
         self._sent, flags = call, self._planned.pop(call, 0)
+        if self._has_lost_twin:
+            self._has_lost_twin, self._alone_from = False, max(call, newest) + CALLS_OF_A_LOST_TWIN
         if self._leads and not self._twins:
-            return flags if self._planned or is_late else flags | wanted
+            return flags if self._planned or is_late or call < self._alone_from else flags | wanted
         if self._leads and wanted & ~flags and not (self._proposal or self._planned):
             self._proposal = _Proposal(
                 max(call, newest) + self._calls_ahead, wanted & ~flags, set(self._twins)
