@@ -142,3 +142,14 @@ def test_a_full_node_keeps_the_scan_while_others_have_room_for_its_rows(has_seco
 
     asyncio.run(ask_for_room_for_one_more(disk=stored()))
     assert not scan.missing
+
+
+def test_a_full_cluster_deletes_the_blocks_that_a_shuffle_has_read_and_no_others():
+    world = World(nodes=1, slots=1)
+    world.scheduler.demand("query", world.pairs, range(16))
+    world.settle()
+    world.scheduler.demand("query", world.partial, range(10))
+    world.settle()
+    world.pairs.is_passing = True
+    world.scheduler.give_up(["n0"])
+    assert world.pairs.missing == set(range(10))

@@ -46,6 +46,7 @@ def test_a_full_disk_gives_out_of_space_and_the_cluster_serves_the_next_job(smal
     program = Run(small_disks, 2).watch().program
     assert program.returncode != 0
     assert program.stderr.count("OutOfSpaceError: ") == 1, program.stderr
+    assert "needs about" in program.stderr
     wait_for(lambda: not any(map(is_full, ballasts)), "the spill files to go")
     Run(small_disks, 1).watch().check_exact()
     assert moves.node_deaths(small_disks) == deaths

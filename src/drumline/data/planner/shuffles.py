@@ -272,6 +272,7 @@ class ShufflePlanner:
     ) -> Shuffle:
         """Each run of `span` buckets is written by the next so many `tasks`."""
         count = span * len(tasks)
+        self.query.pass_inputs(stage)
         summed = await self.query.sum_buckets(key, stage, count, span) if count > 1 else None
         await self.query.measure(stage, is_last_read)
         outputs = [output for output in stage.outputs if output]

@@ -26,7 +26,13 @@ from drumline.data.scheduler.room_watch import RoomWatch
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stage import Span, Stage
 from drumline.data.scheduler.stores import Stores, object_names
-from drumline.errors import ActorDiedError, ClusterUnavailableError, Error, WorkerCrashedError
+from drumline.errors import (
+    ActorDiedError,
+    ClusterUnavailableError,
+    Error,
+    OutOfSpaceError,
+    WorkerCrashedError,
+)
 from drumline.protocol.needs import Need
 from drumline.protocol.node_messages import FITS_NOWHERE
 from drumline.protocol.status_messages import StageProgress
@@ -406,6 +412,8 @@ class Engine:
             self.scheduler.failed(executor, None, time.monotonic())
         except MachineError as error:
             self.scheduler.lacked(executor, error.cause, error.original(), time.monotonic())
+        except OutOfSpaceError as error:
+            self.scheduler.failed(executor, self._with_need(error, work.stage, node), time.monotonic())
         except Exception as error:
             self.scheduler.failed(executor, error, time.monotonic())
         else:
@@ -416,6 +424,11 @@ class Engine:
         if own not in self._work:
             self.session.collector.delete(node, [], [own])
         self.wake()
+
+    def _with_need(self, error: OutOfSpaceError, stage: Stage, node: str) -> OutOfSpaceError:
+        if not (self._room_watch.has_refused(node) and (size := self.scheduler.demanded_bytes())):
+            return error
+        return OutOfSpaceError(f"{error} The stage {stage.name} needs about {size:,.0f} bytes more.")
 
     async def _call(self, worker: _Worker, work: Work, tasks: list[Task]) -> list[Output]:
         forget = [group for group in worker.programs if group not in self._work]

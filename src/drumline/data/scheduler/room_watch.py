@@ -34,6 +34,10 @@ class RoomWatch:
         self._refused_at[node] = time.monotonic()
         self.watch()
 
+    def has_refused(self, node: str) -> bool:
+        """Just now."""
+        return node in self._refused_at or node in self._session.health.full
+
     async def _keep_looking(self) -> None:
         while self._scheduler.has_executors or self._refused_at:
             look_s = LOOK_S * max(len(self._session.nodes) / NODES_PER_LOOK, 1)

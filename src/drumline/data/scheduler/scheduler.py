@@ -130,14 +130,17 @@ class Scheduler(Attempts):
         self.room.compare(self._staffed, size)
         self._cramped = {node for node in self._staffed if not self.room.fits(node, size)}
 
+    def demanded_bytes(self) -> float:
+        """About what the demanded outputs that are not stored will take."""
+        demanded = {(stage, task) for stage, tasks in self._demands.values() for task in tasks}
+        return sum(stage.stored_bytes(task) for stage, task in demanded if task in stage.missing)
+
     def _make_room(self, size: float) -> None:
         """Nodes give up what a recovery needs only if the others cannot take their work."""
         self.room.is_fresh, usable = False, set(self.nodes) - (self._health.avoided - self._health.full)
         size *= 2 * self.slots / max(len(self.nodes), 1)  # A task for each slot, twice.
         if full := {node for node in usable if node in self._health.full or not self.room.holds(node, size)}:
-            demanded = {(stage, task) for stage, tasks in self._demands.values() for task in tasks}
-            needed = sum(stage.stored_bytes(task) for stage, task in demanded if task in stage.missing)
-            if len(full) > MOST_FULL * len(usable) or needed > self.room.free_on(usable):
+            if len(full) > MOST_FULL * len(usable) or self.demanded_bytes() > self.room.free_on(usable):
                 self.give_up(full, size)
 
     def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:

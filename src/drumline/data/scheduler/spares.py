@@ -42,12 +42,15 @@ class Spares(Holdings):
                 if output := stage.outputs[task]:
                     self.room.note_stored(node, -stage.stored_bytes(task))
                     self._effects.append(Discard(node, stage, task, output))
-        spares = [] if only_cheap else [each for each in latest_first if each.is_spare and not each.is_lazy]
-        for stage in sorted(spares, key=read.__contains__):
-            if stage not in read or (
+        spares = [e for e in latest_first if (e.is_spare or e.is_passing) and not (e.is_lazy or only_cheap)]
+        blocks_read = {task for each in needs for task in each.tasks}
+        whole_read = {stage for each in needs for stage in each.whole}
+        for stage in sorted(spares, key=whole_read.__contains__):
+            if stage not in whole_read or (
                 stage.object_bounds and _trim_for(stage, coming).share <= MOST_TRIMMED_SHARE
             ):
-                self._drop(stage, [task for task in _held(stage, lacking()) if not stage.is_trimmed(task)])
+                held = (task for task in _held(stage, lacking()) if (stage, task) not in blocks_read)
+                self._drop(stage, [task for task in held if not stage.is_trimmed(task)])
 
     def _drop(self, stage: Stage, tasks: list[int]) -> None:
         if tasks and stage.object_bounds and not stage.trim:

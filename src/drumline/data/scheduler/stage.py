@@ -140,6 +140,7 @@ class Stage:
         self.detoured: set[int] = set()  # Tasks whose readers have been turned from a slow store, once each.
         self.used_up: set[int] = set()  # Tasks of whose outputs all that the last stage makes is stored.
         self.is_spare = False  # Its outputs are read again only if something is lost.
+        self.is_passing = False  # The same holds for each of its blocks once the tasks that read it are done.
         self.trim: Trim | None = None
         self.serial = next(_serials)  # Higher than those of its inputs.
         self._measured = self._measured_as_stored = 1  # Bytes of outputs, before and after compression.
