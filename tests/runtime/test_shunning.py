@@ -15,7 +15,7 @@ from drumline.runtime.nodes.health import NodeHealth, Trouble
 def test_a_full_node_waits_and_needs_ample_room_unless_few_others_have_any(monkeypatch, count, asked_bytes):
     async def fill_up():
         async def ask(address, request, timeout_s):
-            asked.append((time.monotonic() - began, request.size))
+            asked.append((time.monotonic() - began, request))
             return True
 
         cluster, began = Mock(nodes=nodes, spawn=asyncio.create_task, pool=Mock(ask=ask)), time.monotonic()
@@ -28,5 +28,5 @@ def test_a_full_node_waits_and_needs_ample_room_unless_few_others_have_any(monke
     ids, health, asked = [f"n{at}" for at in range(count)], NodeHealth(), []
     nodes = {id: SimpleNamespace(id=id, slots=1, address="", store_capacity=1600) for id in ids}
     asyncio.run(fill_up())
-    [(after_s, size)] = asked
-    assert after_s >= 0.5 and size == asked_bytes
+    [(after_s, request)] = asked
+    assert after_s >= 0.5 and request.size == asked_bytes and request.for_many == (count > 2)

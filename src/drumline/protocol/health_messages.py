@@ -42,9 +42,10 @@ class NodeIsFull(Request[None], id=652):
 
 
 class HasRoom(Request[bool], id=653):
-    """To a node that was full: whether it could now take many objects of this size."""
+    """To a node that was full: whether it could now take many objects of this size, or else a few."""
 
     size: int
+    for_many: bool
 
 
 class LinkIsBusy(Request[None], id=654):

@@ -139,9 +139,11 @@ class Scheduler(Attempts):
         """Nodes give up what a recovery needs only if the others cannot take their work."""
         self.room.is_fresh, usable = False, set(self.nodes) - (self._health.avoided - self._health.full)
         size *= 2 * self.slots / max(len(self.nodes), 1)  # A task for each slot, twice.
-        if full := {node for node in usable if node in self._health.full or not self.room.holds(node, size)}:
-            if len(full) > MOST_FULL * len(usable) or self.demanded_bytes() > self.room.free_on(usable):
-                self.give_up(full, size)
+        full = {node for node in usable if node in self._health.full or not self.room.holds(node, size)}
+        if full and (
+            len(full) > MOST_FULL * len(usable) or self.demanded_bytes() > self.room.free_on(usable)
+        ):
+            self.give_up(full, size)
 
     def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:
         for state in self._executors.values():

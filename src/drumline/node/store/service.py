@@ -98,7 +98,7 @@ class StoreService:
         routes.add(m.SumBuckets, self._sum_buckets)
         routes.add(m.CopyObjects, self._copy_objects)
         routes.add(m.MeasureRoom, lambda *_: self._measure_room())
-        routes.add(HasRoom, lambda _, request: self._space.has_room(request.size))
+        routes.add(HasRoom, lambda _, request: self._space.has_room(request.size, request.for_many))
         routes.add(TimeLink, lambda _, request: self.link.time_to(request.store))
         routes.add(m.DeleteObjects, self._delete)
         routes.add(m.ListObjects, lambda _, request: self._catalog.list(request.prefix))

@@ -27,6 +27,7 @@ T = TypeVar("T")
 Fetch = Callable[[int, memoryview], Awaitable[None]]
 DISK_THREADS = 4
 AMPLE_OBJECTS, AMPLE_BYTES = 8, 16 * 2**20  # With less room than both, a disk would be full again at once.
+FEW_OBJECTS = 2
 INDEX_SHARE, MAX_INDEX_BYTES = 1 / 16, 64 * 2**20  # Beside the arena, for the indexes of spilled objects.
 STAGING_BYTES = 2**20  # The most that one transfer to or from the disk holds in memory.
 
@@ -93,11 +94,10 @@ class Space:
             raise
         return extent
 
-    async def has_room(self, size: int) -> bool:
-        """For many objects of this size."""
+    async def has_room(self, size: int, for_many: bool) -> bool:
         if self.budget.has_ample_room(size):
             return True
-        wanted = max(AMPLE_OBJECTS * size, AMPLE_BYTES)
+        wanted = max(AMPLE_OBJECTS * size, AMPLE_BYTES) if for_many else FEW_OBJECTS * size
         return await self._loop.run_in_executor(self._disk, self._disk_takes, wanted)
 
     def is_mapped_by(self, client: int) -> bool:

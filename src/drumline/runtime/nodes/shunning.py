@@ -73,10 +73,11 @@ class Shunning:
             self.take_back(node.id, why)
 
     async def _has_room(self, node: NodeInfo, size: int) -> bool:
-        if 2 * len(self._health.shunned) < sum(bool(each.slots) for each in self._drains.staying()):
+        """Once most nodes are full, a little is enough. The last would otherwise fail the job."""
+        if for_many := 2 * len(self._health.shunned) < sum(bool(e.slots) for e in self._drains.staying()):
             size = max(size, int(node.store_capacity * AMPLE_SHARE))
         with contextlib.suppress(Error):
-            return await self._cluster.pool.ask(node.address, HasRoom(size), SILENT_SOURCE_S)
+            return await self._cluster.pool.ask(node.address, HasRoom(size, for_many), SILENT_SOURCE_S)
         return False
 
     def _tell_again(self) -> None:
