@@ -15,6 +15,7 @@ from drumline.runtime.nodes.absent import AbsentNodes
 from drumline.runtime.nodes.drains import Drains
 from drumline.runtime.session.local_store import LocalStore
 from drumline.runtime.tasks.messages import ReadValue, Stored, Value
+from drumline.runtime.tasks.value_copies import ValueCopies
 from drumline.runtime.tasks.worker_pools import JobState
 from drumline.storage.object_reader import ObjectReader
 
@@ -33,6 +34,7 @@ class ValueKeeper:
         self._reader = ObjectReader(self._cluster.key)
         self._full: dict[str, set[str]] = {}  # By draining node: those that had no room in its last pass.
         self._turns = itertools.count(os.getpid())
+        self._copies = ValueCopies(job, drains)
         self.close = self._reader.close
         drains.movers.append(self._vacate)
 
@@ -48,6 +50,9 @@ class ValueKeeper:
             is_missing = isinstance(error, MissingObjectError)
         holder = self._cluster.nodes.get(stored.node)
         is_dead = holder is None or holder.store_address != stored.source
+        is_here = self._references.is_at(order.id, stored)
+        if is_here and (is_missing or is_dead) and self._copies.stand_in(order.id):
+            return None
         is_gone = is_missing or (is_dead and not stored.digest and not await self._may_return(stored))
         if not self._references.is_at(order.id, stored):
             return None
@@ -133,12 +138,12 @@ class ValueKeeper:
         finally:
             for ref, old in values:
                 new = replace(old, node=target.id, source=target.store_address)
-                if not self._references.is_at(ref, old):
+                if not self._references.is_named(ref, old.name):
                     self._references.garbage.append(new)
                     continue
                 # Both go when it is freed. Until then, readers that know only the old place can use it.
                 self._job.readers[old.name] |= {old.node, new.node}
-                if is_copied:
+                if is_copied and self._references.is_at(ref, old):
                     self._references.moved(ref, new)
 
 
