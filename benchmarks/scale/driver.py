@@ -27,6 +27,7 @@ from drumline.data.operators import codec
 from drumline.data.operators.work import Chunking, Output, Part
 from drumline.data.planner.query import Query
 from drumline.data.scheduler import executors
+from drumline.protocol.store_messages import MeasureRoom, NodeRoom
 from drumline.protocol.types import NodeInfo
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.service import open_blocks
@@ -96,11 +97,11 @@ class Cluster:
     def delete(self, *_) -> None:
         pass
 
-    async def ask(self, *_) -> None:
-        """The nodes' room stays unmeasured."""
-
-    async def call(self, node: str, request) -> np.ndarray:
-        """Only `SumBuckets` needs an answer."""
+    async def call(self, node: str, request) -> np.ndarray | NodeRoom:
+        """Only `SumBuckets` and `MeasureRoom` need an answer."""
+        if isinstance(request, MeasureRoom):
+            self.clock.charged += CALL_S
+            return NodeRoom(2**50, 0, 2**50)
         keys, count = getattr(request, "keys", ()), getattr(request, "count", 1)
         stage = self.inputs[request.group][0]
         return np.full(count, len(keys) * stage.outputs[0].parts[0].size // count)

@@ -77,9 +77,10 @@ class TightNight:
         return int(self.disks[node] - sum(size for size, _ in self.held[node].values()))
 
     def tick(self):
-        free = {node: self.free(node) for node in self.slots}
-        spare = {node: max(free[node] - int(self.disks[node] / 10), 0) for node in free}
-        self.scheduler.room.note_measures({node: NodeRoom(free[node], 0, spare[node]) for node in free})
+        for node in self.slots:
+            spare = max(self.free(node) - int(self.disks[node] / 10), 0)
+            self.scheduler.room.note_measure(node, NodeRoom(self.free(node), 0, spare))
+        self.scheduler.room.is_fresh = True
         self.scheduler.tick(self.world.now)
         self.decide()
         staffed, lacking = Counter(self.node_of.values()), self.scheduler.executors_wanted - len(self.node_of)

@@ -81,7 +81,9 @@ def test_the_second_pass_of_a_recovery_goes_too():
 
 
 def leave_free(night, sizes):
-    night.scheduler.room.note_measures({node: NodeRoom(size, 0, size) for node, size in sizes.items()})
+    for node, size in sizes.items():
+        night.scheduler.room.note_measure(node, NodeRoom(size, 0, size))
+    night.scheduler.room.is_fresh = True
 
 
 def test_nearly_full_nodes_leave_the_recovery_to_others():

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 from drumline.protocol.store_messages import NodeRoom
 
@@ -19,12 +19,10 @@ class Room:
         self._reserves: dict[str, int] = {}
         self._promised: dict[str, float] = defaultdict(float)  # To running attempts.
         self._margin = 0.0
-        self.is_fresh = False  # Since the scheduler last asked whether the cluster is full.
+        self.is_fresh = False  # Measured since the scheduler last asked whether the cluster is full.
 
-    def note_measures(self, rooms: Mapping[str, NodeRoom]) -> None:
-        for node, room in rooms.items():
-            self._free[node], self._reserves[node] = room.free, room.free - room.spare_arena - room.spare_disk
-        self.is_fresh = True
+    def note_measure(self, node: str, room: NodeRoom) -> None:
+        self._free[node], self._reserves[node] = room.free, room.free - room.spare_arena - room.spare_disk
 
     @property
     def is_measured(self) -> bool:

@@ -1,13 +1,14 @@
 """Measures the nodes for the account of room, and helps one that refuses a write."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
 from drumline.data.scheduler.scheduler import Scheduler
 from drumline.data.scheduler.stores import Stores
 from drumline.errors import Error
-from drumline.protocol.store_messages import FULL_DISK_RETRY_S
+from drumline.protocol.store_messages import FULL_DISK_RETRY_S, MeasureRoom
 from drumline.runtime.session.session import Session
 
 LOOK_S, NODES_PER_LOOK = 0.5, 150  # More nodes are asked less often.
@@ -20,6 +21,7 @@ class RoomWatch:
     ) -> None:
         self._session, self._scheduler, self._stores, self._changed = session, scheduler, stores, changed
         self._refused_at: dict[str, float] = {}  # Of the nodes that are being dealt with.
+        self._asked: set[str] = set()
         self._is_looking = False
 
     def watch(self) -> None:
@@ -40,11 +42,19 @@ class RoomWatch:
 
     async def _keep_looking(self) -> None:
         while self._scheduler.has_executors or self._refused_at:
-            look_s = LOOK_S * max(len(self._session.nodes) / NODES_PER_LOOK, 1)
-            self._scheduler.room.note_measures(await self._stores.rooms(look_s))
+            for node in self._session.nodes.keys() - self._asked:
+                self._asked.add(node)
+                self._session.spawn(self._measure(node))
+            await asyncio.sleep(LOOK_S * max(len(self._session.nodes) / NODES_PER_LOOK, 1))
+            self._scheduler.room.is_fresh = True
             self._changed()
-            await asyncio.sleep(look_s)
         self._is_looking = False
+
+    async def _measure(self, node: str) -> None:
+        """A busy node answers late, and holds up no other."""
+        with contextlib.suppress(Error):
+            self._scheduler.room.note_measure(node, await self._stores.ask(node, MeasureRoom()))
+        self._asked.discard(node)
 
     async def _make_room(self, node: str) -> None:
         """Its tasks go elsewhere. Only for a worker that cannot leave do rows move, and then spares go."""

@@ -95,19 +95,15 @@ class Stores:
                 raise ConnectionLostError(f"node {node} is quiet")
         return answer.result()
 
-    async def rooms(self, timeout_s: float = SILENT_SOURCE_S) -> dict[str, NodeRoom]:
-        """Of the nodes that stay, and answer in time."""
-        nodes = [node for node in self._session.drains.staying() if node.id not in self._quiet]
-        asked = (self._session.pool.ask(node.address, MeasureRoom(), timeout_s) for node in nodes)
-        answers = zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True)
-        return {node.id: room for node, room in answers if isinstance(room, NodeRoom)}
-
     async def spare_bytes(self) -> int:
-        """Of all stores and disks, for rows that the job can do without."""
-        rooms, nodes = await self.rooms(), self._session.nodes
-        disks = sorted((room.spare_disk, nodes[id].host) for id, room in rooms.items() if id in nodes)
-        by_host = {host: size for size, host in disks}  # Its nodes may share one.
-        return sum(room.spare_arena for room in rooms.values()) + sum(by_host.values())
+        """Of all stores and disks that answer, for rows that the job can do without."""
+        nodes, arenas, disks = self._session.drains.staying(), 0, dict[str, int]()
+        asked = (self.unless_quiet(node.id, self.ask(node.id, MeasureRoom())) for node in nodes)
+        for node, room in zip(nodes, await asyncio.gather(*asked, return_exceptions=True), strict=True):
+            if isinstance(room, NodeRoom):
+                arenas += room.spare_arena
+                disks[node.host] = max(disks.get(node.host, 0), room.spare_disk)  # Its nodes may share one.
+        return arenas + sum(disks.values())
 
     def tell(self, nodes: Iterable[str], request: Request[Any]) -> None:
         """Sends without waiting or retrying. Objects that a node fails to delete go when the job ends."""
