@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 import drumline as dl
+from drumline.protocol.health_messages import NodeIsFull
 from drumline.runtime.session.connecting import current_session
+from tests.support.waiting import wait_for
 
 LARGE = 100_000
 
@@ -39,7 +41,7 @@ def test_its_second_copy_stands_in_and_is_copied_in_turn(make_cluster, monkeypat
         lost, references = set(), current_session().manager.references
         for _ in range(2):
             holders(2)
-            cluster.wait_for_status(lambda _: current_session().manager.keeper._copies._seconds)
+            cluster.wait_for_status(lambda _: current_session().manager.keeper.copies._seconds)
             [first] = (node for node in holders(2) if references.stored_on(node))
             cluster.wipe(first)
             lost.add(first)
@@ -47,3 +49,16 @@ def test_its_second_copy_stands_in_and_is_copied_in_turn(make_cluster, monkeypat
         assert dl.get(ref, timeout=60).sum() == LARGE
         del ref
         holders(0)
+
+
+def test_a_full_node_gives_up_its_copies(make_cluster, monkeypatch):
+    async def fill(session, node):
+        session.shunning._on_full(NodeIsFull(node, 1))
+
+    monkeypatch.setenv("DRUMLINE_DIR", str((cluster := make_cluster(nodes=2, slots=1, zones=2)).dir))
+    with dl.connect():
+        ref, session = dl.put(np.ones(LARGE)), current_session()
+        [second] = wait_for(lambda: list(session.manager.keeper.copies._seconds.values()), "the copy")
+        session.run(fill(session, second.node))
+        cluster.wait_for_status(lambda status: sum(bool(e["store_bytes"]) for e in status["nodes"]) == 1)
+        assert dl.get(ref).sum() == LARGE

@@ -74,10 +74,12 @@ def test_a_stage_fails_once_losses_have_undone_it_many_times_with_no_progress(ha
 
 def test_a_later_query_tries_again_what_failed_an_earlier_one():
     world = World(nodes=1, slots=1, width=1)
-    world.scheduler.fail(world.scan, OutOfSpaceError("for now"))
-    for _ in range(2):
-        world.scheduler.demand("query", world.pairs, [0])
+    world.scheduler.demand("query", world.pairs, [0])
+    for _ in range(2):  # Another attempt fails once the query has ended.
+        world.scheduler.fail(world.scan, OutOfSpaceError("for now"))
         world.settle()
+    world.scheduler.demand("query", world.pairs, [0])
+    world.settle()
     assert len(world.errors) == 1 and not world.pairs.missing
 
 

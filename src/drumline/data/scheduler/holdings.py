@@ -33,6 +33,7 @@ class Holdings:
         self._changed: dict[Stage, list[int]] = defaultdict(list)
         # Runs of its tasks that were lost since a task last ran for the first time, or a demand moved on.
         self._undone: Counter[Stage] = Counter()
+        self._failed: set[Stage] = set()
         self._effects: list[Effect] = []
 
     # Stages and demands.
@@ -132,6 +133,15 @@ class Holdings:
 
     def fail(self, stage: Stage, error: BaseException) -> None:
         stage.failure = stage.failure or error
+        self._failed.add(stage)
+        self._queue = None
+
+    def _forget_failures(self) -> None:
+        """Once they have ended the demands that they reach. A later query tries again."""
+        while self._failed:
+            stage = self._failed.pop()
+            stage.failure, stage.setbacks = None, {}
+        self._undone.clear()
         self._queue = None
 
     def fail_demands(self, error: BaseException) -> None:

@@ -313,21 +313,19 @@ class Scheduler(Attempts):
         return queue
 
     def _current_queue(self) -> ReadyQueue:
-        told: list[BaseException] = []
+        has_told = False
         while True:
             self._queue = queue = self._queue or self._new_queue()
             queue.fill()
-            if not queue.failed:
-                break
             for owner, error in queue.failed.items():
                 self._effects.append(Failed(owner, error))
                 self.withdraw(owner)
-                told.append(error)
-        for stage in [each for each in self._stages if each.failure in told] if told else ():
-            stage.failure, stage.setbacks = None, {}  # Its cause may pass, so a later query tries again.
-            self._undone.pop(stage, None)
-            self._queue = None
-        return queue if self._queue else self._current_queue()
+            if queue.failed:
+                has_told = True
+            elif self._failed and (has_told or self.is_idle):
+                self._forget_failures()
+            else:
+                return queue
 
     def _feeds_gang(self) -> bool:
         return any(stage.is_urgent for stage, _ in self._demands.values())

@@ -187,6 +187,7 @@ class Session(ClusterLink):
             manager = self.manager = TaskManager(
                 self.lease_pools, self.collector, self._loans, self._local_store, self.drains
             )
+            self.shunning.on_full.append(partial(manager.keeper.copies.drop_on, self.collector))
             self.at_close.callback(manager.keeper.close)
             gate = Gate(self.key, host := await self._attach(addresses))
             self._local_store.host = host

@@ -34,7 +34,7 @@ class ValueKeeper:
         self._reader = ObjectReader(self._cluster.key)
         self._full: dict[str, set[str]] = {}  # By draining node: those that had no room in its last pass.
         self._turns = itertools.count(os.getpid())
-        self._copies = ValueCopies(job, drains)
+        self.copies = ValueCopies(job, drains)
         self.close = self._reader.close
         drains.movers.append(self._vacate)
 
@@ -51,7 +51,7 @@ class ValueKeeper:
         holder = self._cluster.nodes.get(stored.node)
         is_dead = holder is None or holder.store_address != stored.source
         is_here = self._references.is_at(order.id, stored)
-        if is_here and (is_missing or is_dead) and self._copies.stand_in(order.id):
+        if is_here and (is_missing or is_dead) and self.copies.stand_in(order.id):
             return None
         is_gone = is_missing or (is_dead and not stored.digest and not await self._may_return(stored))
         if not self._references.is_at(order.id, stored):

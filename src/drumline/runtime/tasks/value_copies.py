@@ -10,6 +10,7 @@ from drumline.errors import Error
 from drumline.protocol.store_messages import CopyObjects
 from drumline.protocol.types import NodeInfo
 from drumline.runtime.nodes.drains import Drains
+from drumline.runtime.session.collector import ObjectCollector
 from drumline.runtime.tasks.messages import Stored
 from drumline.runtime.tasks.worker_pools import JobState
 
@@ -24,6 +25,7 @@ class ValueCopies:
         self._job, self._drains = job, drains
         self._references, self._cluster, self._health = job.references, job.pools.cluster, job.pools.health
         self._seconds: dict[int, Stored] = {}
+        self._full: set[str] = set()
         self._is_looking = False
         self._references.on_sole = self._watch
 
@@ -33,6 +35,15 @@ class ValueCopies:
             self._references.moved(ref, second)
             return True
         return False
+
+    def drop_on(self, collector: ObjectCollector, node: str) -> None:
+        """A node that has been full keeps no more copies."""
+        self._full.add(node)
+        for ref in [ref for ref, each in self._seconds.items() if each.node == node]:
+            first = (value := self._references.value(ref)) and value.stored
+            # The first may be lost, or a drain may be moving it to this node.
+            if first and first.node not in (node, *self._drains.nodes) and self._is_alive(first):
+                collector.delete(node, [self._seconds.pop(ref).name])
 
     def _watch(self) -> None:
         if not self._is_looking and len(set(map(_machine, self._cluster.nodes.values()))) > 1:
@@ -62,7 +73,7 @@ class ValueCopies:
             return
         if (second := self._seconds.get(ref)) and second.node not in (first.node, *self._drains.nodes):
             return
-        home, avoided = _machine(self._cluster.nodes[first.node]), self._health.avoided
+        home, avoided = _machine(self._cluster.nodes[first.node]), self._health.avoided | self._full
         if not (others := [e for e in self._drains.targets() if _machine(e) != home and e.id not in avoided]):
             return
         copy = replace(first, node=(target := random.choice(others)).id, source=target.store_address)
