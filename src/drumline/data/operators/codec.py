@@ -198,6 +198,7 @@ def _widens(dtype: DataType) -> bool:
 
 def _widening(values: pl.Series) -> int:
     """What Polars leaves out. A Boolean takes a byte in NumPy, and a category is stored as its text."""
+    values = values.alias("")  # Its name could pass for a pattern.
     match values.dtype:
         case pl.String() | pl.Binary():
             return TEXT_BYTES * len(values)
