@@ -447,13 +447,28 @@ def count():
     assert "rows 1000" in slurm.output(job)
 
 
-@pytest.mark.parametrize(("state", "asked"), [("down*", "requeue 7\n"), ("allocated", "")])
+@pytest.mark.parametrize(("state", "asked"), [("DOWN+NOT_RESPONDING", "requeue 7\n"), ("ALLOCATED", "")])
 def test_a_node_requeues_a_job_whose_first_machine_is_down(tmp_path, monkeypatch, state, asked):
-    for name, line in {"sinfo": f"echo '{state}'", "scontrol": f'echo "$@" >> {tmp_path}/asked'}.items():
-        (tmp_path / name).write_text(f"#!/bin/sh\n{line}\n"), (tmp_path / name).chmod(0o755)
+    line = f'[ "$1" = show ] && echo "  State={state}" || echo "$@" >> {tmp_path}/asked'
+    (tmp_path / "scontrol").write_text(f"#!/bin/sh\n{line}\n"), (tmp_path / "scontrol").chmod(0o755)
     (tmp_path / "asked").touch()
     monkeypatch.setenv("PATH", str(tmp_path)), monkeypatch.setenv("SLURM_JOB_ID", "7")
     with socket.socket() as silent:
         silent.bind(("127.0.0.1", 0))
         _requeue_without("left", f"127.0.0.1:{silent.getsockname()[1]}")
     assert (tmp_path / "asked").read_text() == asked
+
+
+def test_a_requeue_does_not_carry_out_a_redo_again(make_cluster):
+    cluster = make_cluster(nodes=1, slots=1)
+    night = cluster.write("""
+        import drumline as dl
+        dl.step(lambda: print("billed"), name="bill")
+        dl.step(lambda: 1 / 0, name="last", repeatable=True)
+    """)
+
+    def bills(*words, job):
+        done = cluster.cli("submit", "--key=k", *words, night, env={"DRUMLINE_ASKER": job}, check=False)
+        return done.stdout.count("billed\n")
+
+    assert [bills(job="1"), *(bills("--redo=bill", job=job) for job in "223")] == [1, 1, 0, 1]

@@ -36,6 +36,7 @@ from drumline.launch.local import Sizing
 from drumline.node.programs.program_files import OUTPUTS_FOLDER, clear_scratch
 from drumline.protocol.backup_messages import CheckBackup
 from drumline.protocol.status_messages import GetStatus
+from drumline.protocol.types import ASKER_VARIABLE
 from drumline.rpc.retry import every
 from drumline.rpc.sockets import split_address
 from drumline.storage.artifact_files import CHECKPOINT_FOLDER
@@ -124,6 +125,7 @@ def slurm(
         if children.is_terminated:
             raise typer.Exit(TERMINATED)
         note(f"drumline: {counted(count, 'node')} joined the controller at {address}")
+        os.environ[ASKER_VARIABLE] = os.environ["SLURM_JOB_ID"]
         code = children.run([*_DRUMLINE, "submit", *words], keep_controller)
         try:
             at_risk = _sync()
@@ -190,10 +192,8 @@ def _requeue_without(first: str, controller: str) -> None:
         socket.create_connection(split_address(controller), FIRST_LOOK_S).close()
         return
     with contextlib.suppress(OSError):
-        asked = subprocess.run(
-            ["sinfo", "--noheader", f"--nodes={first}", "--format=%T"], capture_output=True
-        )
-        if first and asked.stdout.startswith(b"down"):
+        shown = subprocess.run(["scontrol", "show", "node", first], capture_output=True).stdout
+        if first and re.search(rb"\bState=DOWN", shown):
             job = os.environ["SLURM_JOB_ID"]
             if subprocess.call(["scontrol", "requeue", job]):  # It may not be, or another node has done it.
                 subprocess.call(["scancel", "--state=RUNNING", job])

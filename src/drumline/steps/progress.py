@@ -20,6 +20,7 @@ class Try(NamedTuple):
     files: dict[str, str]  # A digest of each that it sent.
     redo: frozenset[str] = frozenset()
     follows_old_release: bool = False  # 0.7.0 or earlier may have run the program, and logged no entry.
+    asker: str = ""  # Tries that share one share their `redo`.
 
 
 class RunProgram(NamedTuple):
@@ -74,7 +75,7 @@ class Progress:
         self.program: Entry | None = None  # Its last start.
         self.plan: Entry | None = None  # The last `steps` that counts.
         self.steps: dict[str, BegunStep] = {}  # In their order.
-        self._redone_in: set[float] = set()
+        self._redone_in: set[float | str] = set()
         self._starts: list[Entry] = []  # Of the program and of steps.
         for entry in entries:
             self._take_in(entry)
@@ -86,12 +87,12 @@ class Progress:
             self._starts.append(entry)
         if entry.kind == "program":
             self.program = entry
-            self._redone_in.add(fields["try_"])
+            self._redone_in.add(fields.get("asker") or fields["try_"])
         elif entry.kind == "steps" and is_clean:
             self.plan, self.steps = entry, {name: self.steps[name] for name in fields["kept"]}
         elif entry.kind == "redo":
             self.steps = {name: each for name, each in self.steps.items() if name not in fields["steps"]}
-            self._redone_in.add(fields["try_"])
+            self._redone_in.add(fields.get("asker") or fields["try_"])
         elif entry.kind == "begun":
             self.steps[fields["step"]] = BegunStep(entry)
         elif step and entry.kind == "call" and is_clean:
@@ -116,7 +117,7 @@ class Progress:
 
     def next_move(self, now: Try, runs: Collection[str] = ()) -> Move:
         """`runs` are the names of stored runs, which `--redo` may name too."""
-        if now.redo and now.id not in self._redone_in:
+        if now.redo and (now.asker or now.id) not in self._redone_in:
             return self._redo(now, runs)
         if not self.program:
             return Refuse(_OLD_RELEASE) if now.follows_old_release else RunProgram()

@@ -13,7 +13,13 @@ from typing import Any, NoReturn
 
 from drumline.errors import Error, ResumeError
 from drumline.protocol.libraries import from_variables
-from drumline.protocol.types import ACCEPT_VARIABLE, NONCE_VARIABLE, REDO_VARIABLE, RELEASE_VARIABLE
+from drumline.protocol.types import (
+    ACCEPT_VARIABLE,
+    ASKER_VARIABLE,
+    NONCE_VARIABLE,
+    REDO_VARIABLE,
+    RELEASE_VARIABLE,
+)
 from drumline.runtime.code.stored import FolderError, modules_from_elsewhere
 from drumline.runtime.context import is_submitted, last_end, program
 from drumline.runtime.replay import facts
@@ -59,6 +65,7 @@ class _Process:
         release = int(os.environ.get(RELEASE_VARIABLE, 0))
         is_old = release < FIRST_RELEASE_WITH_STEPS and log.caller.attempt > 0
         self._try = Try(last_end(), _digests_of_files(script.parent) | _versions_of_libraries(), redo, is_old)
+        self._try = self._try._replace(asker=os.environ.get(ASKER_VARIABLE, ""))
 
     def move(self) -> None:
         move = self._progress.next_move(self._try, cut_off.redo_names(self._unfinished_since()))
@@ -72,7 +79,9 @@ class _Process:
                     self._run_program(kept)
             case moves.Reopen(steps):
                 self._check_redo(steps)
-                self._log.add("redo", steps=steps, try_=self._try.id, exit_means="sequel")
+                self._log.add(
+                    "redo", steps=steps, try_=self._try.id, asker=self._try.asker, exit_means="sequel"
+                )
             case moves.RunStep(name):
                 with refusing_exit(name), cut_off.noting_failure():
                     self._run_step(name)
@@ -120,7 +129,11 @@ class _Process:
             _give_up(harm)
 
     def _run_program(self, kept: tuple[str, ...]) -> None:
-        self._serve(self._log.add("program", try_=self._try.id, files=self._try.files, pins=True))
+        self._serve(
+            self._log.add(
+                "program", try_=self._try.id, asker=self._try.asker, files=self._try.files, pins=True
+            )
+        )
         try:
             code = compile(self._script.read_bytes(), self._script, "exec", dont_inherit=True)
             exec(code, vars(self._main))
