@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from drumline.control.backup.backups import NO_JOB
+from drumline.control.backup.descriptions import NO_JOB
 from drumline.control.machine import schema
 from drumline.control.machine.schema import (
     CallRecord,

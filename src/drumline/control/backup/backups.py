@@ -9,18 +9,17 @@ import msgspec
 from msgspec.structs import replace
 
 from drumline.control.backup.claim import ADVICE, Adoptions, Claim, new_record, recognise, with_lost_id
-from drumline.control.backup.contents import Contents, version_of, wanted_of
+from drumline.control.backup.contents import Contents, wanted_of
+from drumline.control.backup.descriptions import NO_JOB, order_to_copy, record_of
 from drumline.control.backup.failures import RETRY_S, Failures
-from drumline.control.jobs.keys import digest_of, digests_of
+from drumline.control.backup.keys import learn_keys, orders_about_keys, spent_logs
+from drumline.control.jobs.keys import digests_of
 from drumline.control.machine import schema
 from drumline.control.machine.effects import NotYet
-from drumline.control.machine.schema import BackupRecord, Restored, RunRecord, number_of
+from drumline.control.machine.schema import BackupRecord, RunRecord
 from drumline.control.machine.state import ClusterState
 from drumline.protocol import backup_messages as messages
-from drumline.protocol.backup_messages import BackupListing, BackupOrder, RunDescription
-from drumline.protocol.control_messages import (
-    has_raised,
-)
+from drumline.protocol.backup_messages import BackupListing, BackupOrder
 from drumline.protocol.types import Artifact
 
 COPY_INTERVAL_S = 300.0  # Of a running run, and of looking at an idle backup.
@@ -28,7 +27,6 @@ CHECK_INTERVAL_S = 24 * 3600.0  # Of reading a copy back.
 NAMES_AT_ONCE = 32  # A look takes so many that have changed, and as many of all the rest in turn.
 LOOKS_AT_ONCE = 4
 PREDECESSORS_KEPT = 8
-NO_JOB = "-"
 _ABOUT_KEYS = messages.WriteKeys, messages.WriteTokens, messages.MarkLostLogs
 OLD_COPIES, KEYS, ID = "old copies", "keys", "id"
 STRAY = "is of no run that this cluster knows, and is left alone"
@@ -222,26 +220,13 @@ class Backups:
             self._state.events.add("backup refused", self._state.cluster.id, refusal)
         self.refusal = refusal
         if not refusal:
-            self._learn_keys(found)
+            learn_keys(self._state, found)
         if record.needs_listing and not refusal and not view.claim.absence:
             record.needs_listing, record.runs_listed = False, None
             self._outbox.save(record)
         if view.claim.is_held and record.is_closed and not refusal:
             self._forget_superseded(view.contents)
             self._name_strays(view.contents)
-
-    def _learn_keys(self, listing: BackupListing) -> None:
-        state, keyed = (
-            self._state,
-            [job.record for job in self._state.jobs.all.values() if job.record.user_key],
-        )
-        state.keys.adopt(listing.keys, listing.exit_codes)
-        own = {digest_of(each.user_key) for each in keyed}
-        for key, (cluster, work) in listing.begun.items():
-            if cluster != state.cluster.id and key not in own:
-                state.keys.note_elsewhere(key, work)
-        for series, names in listing.series.items():
-            state.series.learn(series, names)
 
     def _take_in(self, record: BackupRecord, listing: BackupListing) -> View:
         self._damaged &= (folders := {copy.folder for copy in listing.copies})
@@ -278,9 +263,11 @@ class Backups:
             self._note_failure(subject, "its new rank was written, but the backup does not list it")
         elif isinstance(order, messages.WriteId) and view.listing.lacks_id_file:
             self._note_failure(ID, "its id was written, but the backup does not list it")
-        elif isinstance(order, _ABOUT_KEYS) and order in self.orders_about_keys(view):
+        elif isinstance(order, _ABOUT_KEYS) and order in orders_about_keys(
+            self._state, view.listing, view.claim.is_held
+        ):
             self._note_failure(KEYS, "jobs' keys or tokens were written, but the backup does not list them")
-        elif isinstance(order, messages.DeleteLogs) and set(order.files) & set(_spent_logs(view.listing)):
+        elif isinstance(order, messages.DeleteLogs) and set(order.files) & set(spent_logs(view.listing)):
             self._note_failure(KEYS, "a finished job's log was removed, but the backup still lists it")
         elif isinstance(order, messages.DeleteCopies) and set(order.deleted) - set(view.listing.deleted):
             self._note_failure(OLD_COPIES, "a run's mark in deleted/ could not be written")
@@ -337,7 +324,7 @@ class Backups:
         for folder, run in request.runs.items():
             copy = view.contents.to_adopt[folder]
             outcome = msgspec.msgpack.decode(run.outcome, type=messages.RunOutcome)
-            self._runs.adopt(_record_of(run, outcome, copy), outcome.progress)
+            self._runs.adopt(record_of(run, outcome, copy), outcome.progress)
             self._adopted.add(copy.run, copy.claim, copy.version)
         if not request.is_last:
             return
@@ -376,29 +363,6 @@ class Backups:
         return record.saved in self.given_up and not is_in_use and not self.has_holders(record)
 
     # The decisions.
-
-    def orders_about_keys(self, view: View) -> Iterator[BackupOrder]:
-        """For what the records know of keys and the backup lacks."""
-        listing, keys, is_held = view.listing, self._state.keys, view.claim.is_held
-        if listing.lacks_tokens and (
-            is_held or self._state.cluster.id in (each for each, _ in listing.begun.values())
-        ):
-            yield messages.WriteTokens()
-        missing = {
-            name: code
-            for name, code in keys.finished.items()
-            if name not in listing.keys or (code and name not in listing.exit_codes)
-        }
-        if is_held and listing.has_plain_keys:
-            yield messages.WriteKeys(
-                dict.fromkeys(listing.keys, 0) | listing.exit_codes | keys.finished, are_all=True
-            )
-        elif missing:
-            yield messages.WriteKeys(missing)
-        if is_held and (
-            lost := {key: work for key, work in keys.elsewhere.items() if key not in listing.begun}
-        ):
-            yield messages.MarkLostLogs(lost)
 
     def to_adopt(self) -> list[str]:
         if not self.view or not self.record or self.record.is_closed:
@@ -469,9 +433,13 @@ class Backups:
 
     def _changes(self, view: View, wanted: dict[str, list[RunRecord]]) -> Iterator[tuple[str, BackupOrder]]:
         contents, now = view.contents, self._outbox.now
-        for order in self.orders_about_keys(view) if self.failures.may_try(KEYS) else ():
+        for order in (
+            orders_about_keys(self._state, view.listing, view.claim.is_held)
+            if self.failures.may_try(KEYS)
+            else ()
+        ):
             yield KEYS, order
-        if (spent := _spent_logs(view.listing)) and self.failures.may_try(KEYS):
+        if (spent := spent_logs(view.listing)) and self.failures.may_try(KEYS):
             yield KEYS, messages.DeleteLogs(spent)
         records = [record for records in wanted.values() for record in records]
         for record in records:
@@ -493,7 +461,7 @@ class Backups:
             due, key=lambda record: (record.state == "open", self._copied_at.get(record.id, 0))
         ):
             if not record.saved or self.has_holders(record):
-                yield record.id, self._order_to_copy(record, view.claim.own)
+                yield record.id, order_to_copy(self._state, record, self._open_key(record), view.claim.own)
             elif record.id in self.requested:
                 continue
             # Holders count once a commit is durable.
@@ -547,57 +515,3 @@ class Backups:
 
     def has_holders(self, record: RunRecord) -> bool:
         return bool(record.saved and self._state.copies.holders(record.saved))
-
-    def _order_to_copy(self, record: RunRecord, claim: tuple[int, str]) -> messages.WriteCopy:
-        archive, saved = self._state.archive, record.saved
-        outcome = messages.RunOutcome(
-            record.params, archive.outcome(record.id), record.error, record.cancelled
-        )
-        run = RunDescription(
-            id=record.id,
-            name=record.name or "",
-            workers=record.workers,
-            slots_per_worker=record.slots_per_worker,
-            terms=record.terms,
-            generations=record.generations,
-            processor=record.processor,
-            has_raised=has_raised(record.error),
-            artifact=saved,
-            started_at=record.started_at,
-            ranked_at=record.ranked_at,
-            ended_at=record.ended_at,
-            key=self._open_key(record),
-            outcome=msgspec.msgpack.encode(outcome),
-            copied_at=self._state.events.wall_clock(),
-        )
-        history = messages.RunHistory(archive.metrics(record.id), archive.summaries(record.id))
-        holders = self._state.copies.holders(saved) if saved else []
-        volumes = self._state.copies.located(saved).volumes if saved else []
-        return messages.WriteCopy(
-            claim, version_of(self._runs.all[record.id]), run, history, holders, volumes
-        )
-
-
-def _spent_logs(listing: BackupListing) -> list[tuple[str, str]]:
-    finished = {name.partition("-")[0] for name in listing.keys}
-    return [(key, name) for key, files in listing.logs.items() if key in finished for name in files]
-
-
-def _record_of(run: RunDescription, outcome: messages.RunOutcome, copy: messages.RunCopy) -> RunRecord:
-    """A run that was going has failed, as it does on a live cluster when its job is lost."""
-    shape = run.workers, run.slots_per_worker, run.terms
-    record = RunRecord(run.id, NO_JOB, number_of(run.id), run.name, *shape, run.artifact, "finished")
-    if not (run.artifact and run.artifact.final):
-        kind = "TaskError: its function raised" if run.has_raised else "it had not finished"
-        record.state, record.error = (
-            "failed",
-            outcome.error or f"{kind}, on the cluster that wrote the backup",
-        )
-        record.cancelled = outcome.cancelled
-    record.generations, record.processor = run.generations, run.processor
-    record.started_at, record.ended_at = run.started_at, run.ended_at
-    record.ranked_at, record.params = run.ranked_at, outcome.params
-    record.restored = Restored(
-        copy.folder, run.copied_at, was_running=not copy.version.has_ended, key=run.key
-    )
-    return record

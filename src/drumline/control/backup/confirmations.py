@@ -8,6 +8,7 @@ from drumline.control.backup.backups import KEYS, Backups, View
 from drumline.control.backup.contents import version_of
 from drumline.control.backup.failures import PATIENCE_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import LOGS, JobLogs
+from drumline.control.backup.keys import orders_about_keys
 from drumline.control.machine.effects import NotYet, RequestId
 from drumline.control.machine.schema import RunRecord
 from drumline.control.machine.state import ClusterState
@@ -93,7 +94,9 @@ class Confirmations:
                 if isinstance(request, AwaitBackup):  # A sweep has many, so the rest is looked at last.
                     return
         if not isinstance(request, AwaitBackup) and (
-            any(backups.orders_about_keys(view)) if view else self._state.keys.finished
+            any(orders_about_keys(self._state, view.listing, view.claim.is_held))
+            if view
+            else self._state.keys.finished
         ):
             yield _Lack(KEYS, "lacks keys of jobs, or tokens")
         if isinstance(request, SyncBackup) and self._logs.unwritten_series():

@@ -296,15 +296,8 @@ class JobLogs:
         self._pending = self._outbox.now, take_in
         first = self.give_piece(GetLogPiece(0))
         place = None if files else self._state.series.place_of(job.user_key or "", job.series)
-        head = (
-            backup_id,
-            self._claimant(job.epoch),
-            *_digests(job),
-            self._state.term,
-            cluster.runs,
-            job.follows,
-        )
-        return WriteLog(*head, files, first, place, pieces=len(self._unsent))
+        head = backup_id, self._claimant(job.epoch), *_digests(job), self._state.term
+        return WriteLog(*head, cluster.runs, job.follows, files, first, place, pieces=len(self._unsent))
 
     def _due(self) -> Iterator[tuple[JobRecord, _Log]]:
         jobs, view = self._state.jobs, self._backups.view
@@ -327,10 +320,8 @@ class JobLogs:
         series, unwritten = self._state.series, []
         for id in series.ids():
             known = series.open_keys(id)
-            is_written = self._series.get(id) == (list(known), self._backups.listings)
-            if not is_written and [key for key in view.listing.series.get(id, ()) if key in known] != list(
-                known
-            ):
+            listed = [key for key in view.listing.series.get(id, ()) if key in known]
+            if listed != list(known) and self._series.get(id) != (list(known), self._backups.listings):
                 unwritten.append(id)
         return unwritten
 

@@ -7,8 +7,9 @@ from typing import Any
 from msgspec.structs import replace
 
 from drumline.control.backup.adopted_jobs import adopt_job
-from drumline.control.backup.backups import NO_JOB, OLD_COPIES, STRAY, Backups, View
+from drumline.control.backup.backups import OLD_COPIES, STRAY, Backups, View
 from drumline.control.backup.confirmations import LISTING, Confirmations
+from drumline.control.backup.descriptions import NO_JOB
 from drumline.control.backup.failures import LONGEST_RETRY_S, PATIENCE_S, RETRY_S, SILENCE_S, SYNC_PATIENCE_S
 from drumline.control.backup.job_logs import JobLogs
 from drumline.control.jobs.keys import digest_of
