@@ -41,6 +41,6 @@ def fit(gang):
 
 rows = dl.range(250, blocks=3)
 name = "straight" if mode == "straight" else "kept"
-options = {"resume": True, "changed": ["mode"]} if mode == "resume" else {}
+options = {"resume": True, "changed": ["mode", "began_at"]} if mode == "resume" else {}
 result = dl.train(fit, rows, workers=2, name=name, checkpoint_every=20, **options)
 print(json.dumps(result.values))

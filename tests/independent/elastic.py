@@ -54,8 +54,9 @@ def replay(step_of_row):
 connect()
 note(options.record, "attempt", run=options.run, resume=options.resume)
 sizes = {"workers": options.workers, "min_workers": options.min_workers}
+OPTIONS = ["stall_at", "resume", "min_workers"]
 ALIKE_ON_ALL_RANKS = ["weights", "losses", "sizes", "seen", "step_of_row"]
-changed = ["workers", "batch_size", "stall_at", "schedule", *ALIKE_ON_ALL_RANKS] if options.resume else []
+changed = ["workers", "batch_size", "schedule", *OPTIONS, *ALIKE_ON_ALL_RANKS] if options.resume else []
 
 
 def begin(train):

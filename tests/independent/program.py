@@ -172,7 +172,7 @@ def begin(options, run, train):
         name=run,
         seed=7,
         resume=options.resume,
-        changed=["generation", "stall_at"],
+        changed=["generation", "stall_at", "resume"],
         checkpoint_every=options.every,
         unchecked=[options.record],  # A restart must leave the evidence as it is.
     )

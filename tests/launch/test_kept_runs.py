@@ -38,7 +38,7 @@ PROGRAM = """
         print("loaded", dl.load_checkpoint(name).state["total"][0])
     else:
         rows, resume = dl.range(200), command == "resume"
-        options = {"checkpoint_every": 2, "changed": ["command"]}
+        options = {"checkpoint_every": 2, "changed": ["command", "epochs"]}
         result = dl.train(fit, rows, workers=2, name=name or None, resume=resume, **options)
         print("from", result.values[0], "to", result.steps)
 """

@@ -77,7 +77,7 @@ def test_a_constant_that_is_set_below_track_follows_an_edit():
 
     dl.train(lambda gang: fit(gang, 1, 0.1), workers=1, name="dropout")
     assert dl.train(
-        lambda gang: fit(gang, 2, 0.4), workers=1, name="dropout", resume=True, changed=["p"]
+        lambda gang: fit(gang, 2, 0.4), workers=1, name="dropout", resume=True, changed=["p", "rate"]
     ).values == [0.4]
 
 

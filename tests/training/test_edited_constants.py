@@ -167,7 +167,7 @@ def test_shares_have_all_rows_after_a_resize_in_the_first_epoch(workers):
     with pytest.raises(dl.GangFailedError):
         dl.train(fit, dl.range(120), workers=workers[0], **options)
     shares = dl.train(
-        fit, dl.range(120), workers=workers[1], resume=True, changed=["workers"], **options
+        fit, dl.range(120), workers=workers[1], resume=True, changed=["workers", "ids"], **options
     ).values
     assert sorted(each for share in shares for each in share) == list(range(120))
 

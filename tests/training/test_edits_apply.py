@@ -90,7 +90,7 @@ def test_a_named_beta_applies_although_a_scheduler_sets_the_other(stop):
 
     train(partial(fit, steps=stop, beta=0.999), name := f"beta {stop}")
     edited = partial(fit, steps=15, beta=0.95)
-    assert train(edited, name, resume=True, changed=["betas"]) == train(edited)
+    assert train(edited, name, resume=True, changed=["betas", "beta"]) == train(edited)
 
 
 def test_a_named_edit_freezes_a_layer_that_has_been_trained():

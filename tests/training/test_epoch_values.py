@@ -90,7 +90,7 @@ def test_each_value_is_right(seed):
     print(source)
     before, after = random.Random(seed).choice([(2, 3), (2, 1), (1, 2)])
     stopped(load(source, name, before, random.Random(-seed).choice([2, 3, 6, 7])), name, before)
-    own = "trainer", "decay"
+    own = "trainer", "decay", "fit.settings"
     assert train(load(source, name, after, None), name, after, resume=True, own=own).values == [set()] * after
 
 

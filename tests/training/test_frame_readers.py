@@ -64,7 +64,7 @@ def test_a_look_at_a_frame_does_not_end_a_run_with_more_epochs(look):
         return gang.generation
 
     for epochs in 1, 2:
-        train(partial(fit, epochs=epochs), look.__name__, resume=epochs > 1)
+        train(partial(fit, epochs=epochs), look.__name__, resume=epochs > 1, changed=["epochs"])
 
 
 def test_a_look_at_its_caller_does_not_empty_a_functions_locals():
@@ -111,5 +111,5 @@ def test_other_workers_do_not_get_one_ranks_variable_by_a_query():
     assert train(partial(counting_by_query, epochs=1), "own", workers=2) == 60
     resume = partial(train, partial(counting_by_query, epochs=2), "own", resume=True)
     with pytest.raises(dl.ResumeError, match=r"each rank may have had its own counting_by_query\.seen"):
-        resume(changed=["workers"])
-    assert resume(changed=["workers", "seen"]) == 180
+        resume(changed=["workers", "rows"])
+    assert resume(changed=["workers", "rows", "seen"]) == 180

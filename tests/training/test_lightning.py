@@ -73,7 +73,7 @@ def fit(gang, crash=None, replaces=False, **options):
 
 def train(name=None, resume=False, **options):
     rows, held_out = (dl.range(count).with_columns(text=pl.col("id").cast(pl.String)) for count in (ROWS, 40))
-    run = {"workers": 2, "name": name, "checkpoint_every": 2, "resume": resume}
+    run = {"workers": 2, "name": name, "checkpoint_every": 2, "resume": resume, "changed": ["options"]}
     return dl.train(partial(fit, **options), rows, validation=held_out, **run)
 
 

@@ -75,7 +75,7 @@ def test_a_finished_run_goes_on_only_with_a_higher_limit(connected, request, sho
     name = request.node.name
     first = train(short, name)
     np.testing.assert_equal(train(short, name, resume=True).values, first.values)
-    resumed = train(long, name, resume=True)
+    resumed = train(long, name, resume=True, changed=["options", "options()"])
     assert resumed.steps > first.steps
     np.testing.assert_equal(resumed.values, train(long).values)
 

@@ -247,7 +247,7 @@ def test_another_setting_of_the_trainer_must_be_named():
     train(lambda gang: fit(gang, 1, 0.5), name="clip")
     with pytest.raises(dl.ResumeError, match=r"gradient_clip_val was 0\.5, and is now 2\.0"):
         train(lambda gang: fit(gang, 2, 2.0), name="clip", resume=True)
-    options = {"name": "clip", "resume": True, "changed": ["gradient_clip_val"]}
+    options = {"name": "clip", "resume": True, "changed": ["gradient_clip_val", "clip"]}
     assert train(lambda gang: fit(gang, 2, 2.0), **options).steps == 8
 
 

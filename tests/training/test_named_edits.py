@@ -1,16 +1,18 @@
-"""A resume refuses an edit that the loop can see, with its old and new values, unless `changed` names it."""
+"""A resume refuses an edit, with its old and new values, unless `changed` names it."""
 
 import argparse
 import dataclasses
 import os
 import time
 import uuid
+from functools import partial
 
 import numpy as np
 import polars as pl
 import pytest
 
 import drumline as dl
+from tests.training.programs import naming_edits
 
 pytestmark = pytest.mark.usefixtures("connected")
 
@@ -49,7 +51,10 @@ FIRST = {"rate": 1.0, "epochs": 1, "decay": 0.0, "resume": False, "penalty": 0, 
 FIRST |= {"first": 0.0, "scale": 1.0, "above": "", "count": "EPOCHS", "factor": 1, "step": "", "below": ""}
 
 
-def train(name, resume=False, changed=(), **edits):
+LIMITS = "EPOCHS", "epochs", "resume"
+
+
+def train(name, resume=False, changed=(), limits=LIMITS, **edits):
     space = {
         "__name__": "__main__",
         "np": np,
@@ -60,6 +65,7 @@ def train(name, resume=False, changed=(), **edits):
         "os": os,
     }
     exec(PROGRAM.format(**FIRST | {"epochs": 1 + resume, "resume": resume} | edits), space)
+    changed = [*changed, *limits] if isinstance(changed, list | tuple) else changed
     return dl.train(space["fit"], dl.range(40), workers=2, name=name, resume=resume, changed=changed)
 
 
@@ -112,24 +118,23 @@ def test_a_wrapper_that_comes_or_goes_is_named_as_a_function(wrapped, said):
 @pytest.mark.parametrize(
     "count", ["EPOCHS", "ARGS.epochs", "OPTIONS.epochs", "JOB.epochs", 'CONFIG["epochs"]', "literal"]
 )
-def test_more_epochs_and_what_the_loop_cannot_read_need_no_name(count):
+def test_every_difference_is_named_in_one_message(count):
     train(count, count=count.replace("literal", "1"))
     edits = {"description": "b", "below": "new", "first": 9.0, "above": "print('set-up')"}
-    resumed = train(count, True, count=count.replace("literal", "2"), **edits)
+    resume = partial(train, count, True, limits=(), count=count.replace("literal", "2"), **edits)
+    with pytest.raises(
+        dl.ResumeError, match=r"changed=\['EPOCHS', 'describe\(\)', 'ARGS.epochs', 'ARGS.resume'"
+    ):
+        resume()
+    resumed = naming_edits(resume)
     assert (resumed.values[0], resumed.generations) == ((4, 2, "new"), 1)
-
-
-def test_a_method_called_eval_reads_nothing_else():
-    options = {"above": "model = argparse.Namespace(eval=int)", "step": "model.eval()"}
-    train("eval", **options)
-    assert train("eval", True, **options).steps == 4
 
 
 @pytest.mark.parametrize("step", ["eval('ARGS.resume')", "getattr(ARGS, 'res' + 'ume'.lower())"])
 def test_code_that_can_read_any_value_makes_each_an_edit(step):
     train(step, step=step)
     with pytest.raises(dl.ResumeError, match=r"ARGS\.resume was False"):
-        train(step, True, step=step)
+        train(step, True, limits=(), step=step)
 
 
 @pytest.mark.parametrize(
@@ -138,7 +143,7 @@ def test_code_that_can_read_any_value_makes_each_an_edit(step):
 )
 def test_an_edited_text_is_refused(name, old, new):
     train(name, above=f"{name} = {old!r}", step=f"len({name})")
-    with pytest.raises(dl.ResumeError, match=rf"changed=\['fit\.{name}'\]"):
+    with pytest.raises(dl.ResumeError, match=rf"'resume', 'fit\.{name}'\]"):
         train(name, True, above=f"{name} = {new!r}", step=f"len({name})")
 
 
@@ -146,12 +151,12 @@ def test_a_number_of_epochs_that_the_loop_reads_is_an_edit():
     step = "weights *= epoch.index < EPOCHS - 1"
     train("reads", step=step)
     with pytest.raises(dl.ResumeError, match="EPOCHS was 1, and is now 2"):
-        train("reads", True, step=step)
+        train("reads", True, limits=(), step=step)
 
 
 def test_one_name_does_not_let_another_edit_pass():
     train("two")
-    with pytest.raises(dl.ResumeError, match=r"pass changed=\['RATE', 'ARGS.decay'\]"):
+    with pytest.raises(dl.ResumeError, match=r"pass changed=\['RATE', .*'resume', 'ARGS.decay'\]"):
         train("two", True, ["RATE"], rate=2.0, decay=0.5)
 
 

@@ -188,7 +188,7 @@ def test_other_schedules_end_with_the_run(kind, rows_in_step):
     pytest.importorskip("torch")
     fit = partial(scheduled, name=(name := f"ends {kind}"), kind=kind, rows_in_step=rows_in_step)
     stopped(partial(fit, stop=13), name, 2)
-    assert train(fit, name, 1, resume=True).values == [pytest.approx(0)]
+    assert train(fit, name, 1, resume=True, own=["steps"]).values == [pytest.approx(0)]
 
 
 def test_containers_that_the_epoch_makes_take_the_new_size():

@@ -24,6 +24,7 @@ pytestmark = pytest.mark.usefixtures("connected")
 
 def train(name, epochs, make=lambda: "open sesame", token="first", old_token="", **options):
     def fit(gang):
+        gang.per_process("token", "old_token", "make")
         sealing._CIPHER = sealing._cipher_of(token.encode())
         os.environ["DRUMLINE_OLD_TOKEN"] = old_token
         login = make()

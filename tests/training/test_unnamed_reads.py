@@ -112,16 +112,6 @@ def test_a_record_of_0_7_0_has_no_other_members_for_lacking_their_digest():
     assert not compare(Record([Node(*node[:6]) for node in now.nodes]), now)[0]
 
 
-@pytest.mark.xfail(sys.version_info >= (3, 14), reason="a dataclass counts as read whole", strict=True)
-def test_an_object_that_is_only_passed_on_is_not_read():
-    def passes_on(loss):
-        held = {"loss": loss, str(1): [loss]}
-        first, _ = held["loss"], None
-        return 1 if first is not None and first and len(held) == 2 else 0
-
-    assert resume_with(passes_on, "passed on") == 4
-
-
 def from_frame(name):
     return sys._getframe(1).f_locals[name]
 

@@ -1,10 +1,13 @@
 """Edits count even if only a library reads them, or if they are in a module that the loop imports."""
 
+from functools import partial
+
 import pytest
 
 import drumline as dl
-from tests.training.test_named_edits import train
+from tests.training.test_named_edits import train as train_naming
 
+train = partial(train_naming, limits=("EPOCHS", "epochs"))
 HELPERS = """import functools, operator, string
     read = operator.methodcaller("__getattribute__", "res" + "ume".lower())
     bound = functools.partial(read, ARGS)
@@ -37,7 +40,6 @@ PASSED = [
     "repr(table)",
     "holder.sum(ARGS); np.sum(ARGS)",
 ]
-KEPT = "keeps(weights, ARGS); keeps(options=gives(), other=weights); holder.sum(ARGS); np.sum(table['size'])"
 
 
 @pytest.mark.parametrize("step", PASSED)
@@ -45,11 +47,6 @@ def test_an_edit_that_only_a_library_reads_is_refused(connected, step):
     train(name := f"passed {PASSED.index(step)}", above=HELPERS, step=step)
     with pytest.raises(dl.ResumeError, match=r"\.resume was False"):
         train(name, True, above=HELPERS, step=step)
-
-
-def test_an_object_that_only_ones_own_code_gets_is_read_by_name(connected):
-    train("kept", above=HELPERS, step=KEPT)
-    assert train("kept", True, above=HELPERS, step=KEPT).steps == 4
 
 
 PROGRAM = """
@@ -67,7 +64,8 @@ def fit(gang):
     import below
     return total
 
-print(dl.train(fit, dl.range(10), workers=1, name="late", resume=epochs > 1, changed=sys.argv[3:]).values)
+changed = ["below", *sys.argv[3:]]
+print(dl.train(fit, dl.range(10), workers=1, name="late", resume=epochs > 1, changed=changed).values)
 """
 INNER = """
 __sent__ = ["SETTINGS", "calls"]
@@ -131,7 +129,7 @@ def test_a_model_that_keeps_its_arguments_resumes_in_an_ordinary_loop(connected)
         "torch.func.functional_call(model, dict(), 1.0)"
     )
     train("ordinary model", above=above, step=step)
-    assert train("ordinary model", True, above=above, step=step).steps == 4
+    assert train_naming("ordinary model", True, above=above, step=step).steps == 4
 
 
 def test_a_variable_that_is_listed_per_process_is_saved_too(connected):

@@ -136,7 +136,9 @@ def resumed(name, make, first, second, declared=(), changed=()):
         return seen
 
     for epochs, given in enumerate([first, second], 1):  # noqa: B007
-        result = dl.train(fit, dl.range(10), workers=1, name=name, resume=epochs > 1, changed=changed)
+        result = dl.train(
+            fit, dl.range(10), workers=1, name=name, resume=epochs > 1, changed=[*changed, "given"]
+        )
     return result.values[0]
 
 
@@ -156,7 +158,9 @@ EDITS = {
 
 @pytest.mark.parametrize("what", EDITS)
 def test_an_edit_is_refused_whatever_it_looks_like(what):
-    with pytest.raises(dl.ResumeError, match=r"changed=\['fit\.made.*per_process\('fit\.made") as refusal:
+    with pytest.raises(
+        dl.ResumeError, match=r"changed=\['given', 'fit\.made.*per_process\('fit\.made"
+    ) as refusal:
         resumed(what, *EDITS[what])
     assert "pw-" not in str(refusal.value)
 

@@ -47,7 +47,7 @@ def train(*arguments, name=None, resume=False, changed=(), **keywords):
     def fit(gang):
         return rates(gang, *arguments, **keywords, name=name)
 
-    options = {"name": name, "resume": resume, "changed": changed, "checkpoint_every": 4}
+    options = {"name": name, "resume": resume, "changed": [*changed, "keywords"], "checkpoint_every": 4}
     return dl.train(fit, dl.range(60), workers=1, **options).values[0]
 
 

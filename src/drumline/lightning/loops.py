@@ -128,7 +128,8 @@ class FitLoop(_FitLoop):
         return paths
 
     def _terms(self, by_role: dict[str, object]) -> Terms:
-        return Terms(own_limits=self._names_of_limits(by_role), trial_results=self._trial_results)
+        limits = tuple(each if isinstance(each, int) else None for each in self._limits())
+        return Terms(limits, own_limits=self._names_of_limits(by_role), trial_results=self._trial_results)
 
     def _optimisation(self) -> list[object]:
         return [*self.trainer.optimizers, *(each.scheduler for each in self.trainer.lr_scheduler_configs)]

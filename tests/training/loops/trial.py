@@ -115,6 +115,7 @@ class Trial:
             checkpoint_every=self.every,
             init_from=f"loop-{self.seed}-base" if self.is_warm and name != "base" else None,
             resume=resume,
+            changed=["EPOCHS"],  # `run` reads its function's globals below the loop.
         )
         began_at, _, held = result.values[0]
         sys.path.append(folder)  # For the program's own classes.

@@ -24,6 +24,9 @@ class Unrestored(Unsent):
         )
         self._old = old
 
+    def __repr__(self) -> str:
+        return f"<not available: {self._why}>"
+
     def __getattr__(self, name: str) -> NoReturn:
         raise AttributeError(self._why)  # A library may probe all of a frame's variables.
 

@@ -17,7 +17,6 @@ WRAPPERS = frozenset(
 )
 _SOUGHT = WRAPPERS | {GeneratorType}
 Variable = tuple[FrameType, str]
-locals_of = vars(FrameType)["f_locals"].__get__  # Python's own, which `FrameReads` replaces.
 
 
 class ActiveCall(NamedTuple):
@@ -42,7 +41,7 @@ def calls_below(top: FrameType | None) -> list[ActiveCall]:
 
 
 def read_variables(frame: FrameType) -> dict[str, Any]:
-    view = locals_of(frame)
+    view = frame.f_locals
     variables = dict(view)
     if sys.version_info < (3, 13) and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
         view.clear()  # It is a copy, which would keep old values alive.
@@ -50,7 +49,7 @@ def read_variables(frame: FrameType) -> dict[str, Any]:
 
 
 def write_variables(frame: FrameType, values: Mapping[str, Any]) -> None:
-    code, view = frame.f_code, locals_of(frame)
+    code, view = frame.f_code, frame.f_locals
     for name in values.keys() & {*code.co_varnames, *code.co_cellvars, *code.co_freevars}:
         view[name] = values[name]
     if sys.version_info < (3, 13):

@@ -7,7 +7,6 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from drumline.runtime.code.ownership import is_users
-from drumline.training.member.carried.frames import locals_of
 from drumline.training.member.carried.kinds import Globals, Kind, kind_of
 from drumline.training.member.carried.walk import Path, walk
 
@@ -46,4 +45,4 @@ def _state_of(manager: Any) -> Any:
         return manager
     generator: Any = manager.gen
     frame = generator.gi_frame if generator.gi_suspended else None  # Another thread's may end at any time.
-    return list(locals_of(frame).values()) if frame and is_users(frame.f_globals.get("__name__")) else None
+    return list(frame.f_locals.values()) if frame and is_users(frame.f_globals.get("__name__")) else None

@@ -5,12 +5,14 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from drumline.errors import ResumeError
+from drumline.training.member.carried.bytecode import reads_attribute
+from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.carried.texts import is_textless
 from drumline.training.member.set_up import libraries
 from drumline.training.member.set_up.first_values import value_of
 from drumline.training.member.set_up.late_imports import module_in
-from drumline.training.member.set_up.loop_code import Reach
-from drumline.training.member.set_up.record import Pair, Record
+from drumline.training.member.set_up.loop_code import LoopCode
+from drumline.training.member.set_up.record import Node, Pair, Record
 
 MOST_SHOWN = 12
 NOT = "not "  # Before a name in `changed`, it keeps the first value.
@@ -21,9 +23,11 @@ Limits = tuple[int | None, ...]
 class Terms:
     """What the loop was given, beside its variables."""
 
-    limits: Limits = ()  # A resume may have others, under any name that the loop itself does not read.
+    limits: Limits = ()  # A resume may have others. A variable that only set-up reads may hold them unnamed.
     settings: dict[str, Any] = field(default_factory=dict)  # Of a trainer. They count as values of set-up.
-    own_limits: Collection[str] = ()  # The names of a trainer's limits, which need no naming either.
+    own_limits: Collection[
+        str
+    ] = ()  # The names of a trainer's limits, which need no naming unless the user's code reads them.
     # Where a trainer's trial on some rows has left its results: each holder's id, and the step from there.
     trial_results: Collection[tuple[int, Any]] = ()
     bars_edits: str | None = None  # Why no edit can apply, even if it is named.
@@ -38,54 +42,87 @@ class Resume:
     first_limits: Limits
     batch_size: int | None  # The checkpoint's.
     workers: tuple[int, int]  # The first number, and the present one.
-    takes_all: (
-        bool  # Only the size can explain a difference, or another rank is compared in this one's place.
-    )
-    is_no_edit: Callable[[Pair], bool]
+    takes_all: bool  # Another rank is compared in this one's place.
+    is_same_program: bool
+    is_no_edit: Callable[[str], bool]
+
+    @property
+    def is_resized(self) -> bool:
+        return self.workers[0] != self.workers[1]
+
+    def is_by_size(self, values: tuple[str, str]) -> bool:
+        return self.is_resized and (self.takes_all or values == tuple(map(str, self.workers)))
+
+    def is_a_limit(self, values: tuple[str, str]) -> bool:
+        return values in zip(map(repr, self.first_limits), map(repr, self.terms.limits), strict=False)
 
 
 @dataclass
 class Edits:
-    unread: list[Pair] = field(default_factory=list)  # They keep their new values, which no code names.
+    withheld: list[Pair] = field(default_factory=list)  # Variables that held only a limit.
     back: list[Pair] = field(default_factory=list)  # They get their first values.
     named: list[Pair] = field(default_factory=list)
     unnamed: dict[str, str] = field(default_factory=dict)  # By name: what has changed.
     # Those that "batch_size" names if they prove to be the batch size: new values, and what has changed.
     sizes: dict[str, tuple[str, str]] = field(default_factory=dict)
+    is_barred: bool = False  # Whether no name would help.
 
 
-def judge(pairs: list[Pair], first: Record, now: Record, reach: Reach, resume: Resume) -> Edits:
-    edits, terms, is_resized = Edits(), resume.terms, resume.workers[0] != resume.workers[1]
-    kept = kept_by(resume.changed)
+def judge(pairs: list[Pair], first: Record, now: Record, code: LoopCode, resume: Resume) -> Edits:
+    """Every difference is an edit, whoever may read it. See journal/every-difference.md."""
+    edits, terms, is_resized = Edits(), resume.terms, resume.is_resized
+    kept, to_end, spelt = kept_by(resume.changed), code.reach_in(now, True), code.reach_in(now, False, True)
     for pair in pairs:
         of_code = is_code(pair, first, now)
         name = pair.name.removesuffix("()") + "()" * of_code
-        old, new = _shown(first, pair.first), _shown(now, pair.now)
-        change = f"was {old}, and is now {new}" if old != new else "has other contents"
-        is_named = is_among(name, resume.changed) and not terms.bars_edits
-        is_named |= is_resized and (resume.takes_all or (old, new) == tuple(map(str, resume.workers)))
+        values = old, new = _shown(first, pair.first), _shown(now, pair.now)
+        is_of_call = resume.is_a_limit(values) or values == ("False", "True")  # As `--resume` is.
+        is_spelt = spelt.has(pair) and (not is_of_call or name.rpartition(".")[2] in spelt.words)
+        change, is_barred = described(old, new), bool(terms.bars_edits) and is_spelt
+        is_named = (is_among(name, resume.changed) and not is_barred) or resume.is_by_size(values)
+        is_own_limit = is_among(name, terms.own_limits)
+        is_own_limit = is_own_limit and not any(reads_attribute(e, str(pair.path[-1])) for e in spelt.code)
+        # A variable that only one start has, and no code names, cannot have given the steps another value.
+        is_idle = None in (pair.first, pair.now) and not to_end.has(pair) and _is_a_variable(pair, now)
         if is_among(name, kept) and not of_code:
             edits.back.append(pair)
-        elif is_among(name, terms.own_limits) or _lies_in(pair, now, terms.trial_results):
+        elif is_own_limit or is_idle or _lies_in(pair, now, terms.trial_results):
             continue
-        elif not (is_named or module_in(pair.path[-1])) and resume.is_no_edit(pair):
+        elif not (is_named or module_in(pair.path[-1])) and resume.is_no_edit(pair.name):
             edits.back += [] if is_resized else [pair]  # Its first value may be of the old size.
-        elif not reach.has(pair):
-            edits.unread += [] if is_named else [pair]
         elif is_named:
-            edits.named.append(pair)
+            may_apply = to_end.has(pair) and not (is_of_call or terms.bars_edits)
+            edits.named += [pair] * (is_spelt or may_apply)
+        elif resume.is_a_limit(values) and not to_end.has(pair):
+            edits.withheld.append(to_end.border_above(pair))
+        elif resume.is_same_program and not (is_resized or of_code or spelt.has(pair)):  # As in a restart.
+            edits.back.append(pair)
         elif old == str(resume.batch_size) and (is_resized or "batch_size" in resume.changed):
             edits.named.append(pair)
             edits.sizes[name] = new, change
-        elif _is_a_limit(pair, now, (old, new), reach, resume):
-            edits.unread.append(pair)
-        elif pair.label != pair.name:
-            edits.unnamed[pair.label] = "has other contents"
-        elif _is_a_caller(pair):
-            edits.unnamed[name] = f"{'no longer' if pair.now is None else 'now'} leads to the loop"
         else:
-            edits.unnamed[name] = "has been edited" if of_code else change
+            edits.is_barred |= is_barred
+            if pair.label != pair.name:
+                edits.unnamed[pair.label] = "has other contents"
+            elif _is_a_caller(pair):
+                edits.unnamed[name] = f"{'no longer' if pair.now is None else 'now'} leads to the loop"
+            else:
+                edits.unnamed[name] = "has been edited" if of_code else change
+    shared = {pair.name.rpartition(".")[2] for pair in edits.named}  # As with a closure that reads it.
+    edits.withheld = [pair for pair in edits.withheld if pair.name.rpartition(".")[2] not in shared]
     return edits
+
+
+def _is_a_variable(pair: Pair, now: Record) -> bool:
+    return len(pair.path) == 1 or type(now.objects[(pair.above and pair.above.now) or 0]) is Globals
+
+
+def described(old: str, new: str) -> str:
+    return f"was {old}, and is now {new}" if old != new else "has other contents"
+
+
+def why_withheld(name: str, changed: Collection[str]) -> str:
+    return f"{name} has changed since the run began. To use it, pass changed={[*changed, name]} to train"
 
 
 def place_of(pair: Pair, now: Record) -> tuple[int, Any]:
@@ -97,10 +134,11 @@ def _lies_in(pair: Pair | None, now: Record, places: Collection[tuple[int, Any]]
 
 
 def _shown(record: Record, index: int | None) -> str:
+    return "absent" if index is None else shown(record.nodes[index])
+
+
+def shown(node: Node) -> str:
     """Only numbers and times are spelt out, since any text may be a secret."""
-    if index is None:
-        return "absent"
-    node = record.nodes[index]
     is_number = node.kind == "value" and (value := value_of(node)) is not None and is_textless(value)
     are_numbers = node.kind == "array" and node.summary[:1] == "[" and {"'", '"'}.isdisjoint(node.summary)
     if is_number or are_numbers or node.kept == [None]:
@@ -153,13 +191,6 @@ def refusal(unnamed: dict[str, str], given: Collection[str], barred: str | None 
 def declaring(names: Collection[str]) -> str:
     listed = ", ".join(map(repr, sorted(names)[:MOST_SHOWN]))
     return f"If each start needs its own, as of a credential, call gang.per_process({listed}) in set-up"
-
-
-def _is_a_limit(pair: Pair, now: Record, values: tuple[str, str], reach: Reach, resume: Resume) -> bool:
-    """As `config["epochs"]` is, if the loop does not have that key."""
-    holder = now.objects[pair.above.now] if pair.above and pair.above.now else None
-    limits = zip(map(repr, resume.first_limits), map(repr, resume.terms.limits), strict=False)
-    return type(holder) is dict and pair.path[-1] not in reach.words and values in limits
 
 
 def is_among(name: str, given: Collection[str]) -> bool:

@@ -6,9 +6,6 @@ from collections.abc import Iterable
 from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.kinds import Globals
-from drumline.training.member.set_up.loop_code import LoopCode
-
-_LOOKS = ("exists", "isfile", "isdir", "is_file", "is_dir", "listdir", "scandir", "iterdir", "glob", "rglob")
 
 
 def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
@@ -17,12 +14,6 @@ def variables_named_by(objects: Iterable[object]) -> list[tuple[str, str]]:
     constants = (each for code in codes for nested in nested_code(code) for each in nested.co_consts)
     names = {each for each in constants if type(each) is str} & os.environ.keys()
     return [(name, os.environ[name]) for name in sorted(names)]
-
-
-def looks_for_files(objects: Iterable[object], loop: LoopCode) -> bool:
-    """Then it may have found one that the run has written since, and no digest would show that."""
-    codes = {each.code for each in objects if type(each) is Globals and _is_users(each)}
-    return any(not loop.names_outside(code).isdisjoint(_LOOKS) for code in codes)
 
 
 def _is_users(found: Globals) -> bool:

@@ -1,4 +1,4 @@
-"""The code of the loop, and which of set-up's values that code can reach. Only those can be edits."""
+"""The code of the loop, and which of set-up's values it names. That only refuses, or picks a stand-in."""
 
 import argparse
 import dis
@@ -16,7 +16,6 @@ from drumline.training.member.carried import bytecode
 from drumline.training.member.carried.frames import ActiveCall
 from drumline.training.member.carried.kinds import Globals
 from drumline.training.member.carried.marks import summary_of
-from drumline.training.member.set_up.handed_over import HandedOver
 from drumline.training.member.set_up.late_imports import module_in
 from drumline.training.member.set_up.record import Pair, Record
 
@@ -35,8 +34,6 @@ class LoopCode:
 
     def __init__(self, calls: Mapping[str, ActiveCall]) -> None:
         self._parts: dict[str, list[dis.Instruction]] = {}  # Of the user's functions.
-        self._running: dict[CodeType, list[dis.Instruction]] = {}
-        self._frames: dict[str, CodeType] = {}
         self._to_end: dict[str, list[dis.Instruction]] = {}  # The parts, with the code below the loop.
         is_inside = False  # Whether the loop has been found in a function that this one called.
         for label, (frame, site) in reversed(list(calls.items())):
@@ -46,46 +43,33 @@ class LoopCode:
             elif part and not frame.f_code.co_flags & CO_GENERATOR:
                 is_inside = True
             if is_users(frame.f_globals.get("__name__")):
-                self._parts[label] = self._running[frame.f_code] = part
-                self._frames[label] = frame.f_code
+                self._parts[label] = part
                 self._to_end[label] = bytecode.following(frame.f_code, site.offset)
 
     def digests(self) -> dict[str, str]:
         """By function. Lines do not count, and neither does the code above and below the loop."""
         return {f"{label}()": _digest(part) for label, part in self._parts.items() if part}
 
-    def names_outside(self, code: CodeType) -> set[str]:
-        """Those that a function uses above or below the loop, or anywhere if the loop is not in it."""
-        inside = {each.offset for each in self._running.get(code, ())}
-        return set(_words(each for each in dis.get_instructions(code) if each.offset not in inside))
-
-    def reach_in(self, record: Record) -> "Reach":
-        return Reach(record, self._parts, self._frames)
-
-    def reach_to_end_in(self, record: Record) -> "Reach":
-        return Reach(record, self._to_end, self._frames)
+    def reach_in(self, record: Record, is_to_end: bool = False, by_attribute: bool = False) -> "Reach":
+        return Reach(record, self._to_end if is_to_end else self._parts, by_attribute)
 
 
 class Reach:
-    """A variable, a global or an attribute of a plain record is read only by code that has its name.
+    """What the code leads to by the names of variables and globals and, if `by_attribute`, of attributes.
 
-    A library that gets hold of such a record may read all of it.
+    A library may read more, from a frame or from an object that it is given.
     """
 
     def __init__(
-        self, record: Record, parts: Mapping[str, list[dis.Instruction]], frames: Mapping[str, CodeType]
+        self, record: Record, parts: Mapping[str, list[dis.Instruction]], by_attribute: bool
     ) -> None:
         words = {label: set(_words(part)) for label, part in parts.items()}
-        self._code = {frames[label]: part for label, part in parts.items()}  # All that the loop may run.
-        self._record, self._by_frame = record, words
+        self._record, self._by_frame, self._by_attribute = record, words, by_attribute
         self.words: set[str] = set().union(*words.values())
+        self.code: list[CodeType] = []  # Of the user's functions that it leads to.
         self._called: set[int] = set()  # The classes that the loop reaches other than through an instance.
-        self._handed_over: set[int] = set()
-        self._reached, known = {0}, 0
+        self._reached = {0}
         self._spread()
-        while known != (known := len(self._reached)):
-            self._handed_over |= HandedOver(record, frames, self._code).among(self._reached)
-            self._spread()
 
     def _spread(self) -> None:
         record, known = self._record, -1
@@ -110,6 +94,12 @@ class Reach:
             return True
         return pair.above.now in self._reached and self._follows(pair.above.now, pair.path[-1])
 
+    def border_above(self, pair: Pair) -> Pair:
+        """Of one that it does not have: the variable or attribute that the code does not name."""
+        while pair.above and pair.above.now not in self._reached:
+            pair = pair.above
+        return pair
+
     def _follows(self, index: int, step: Any) -> bool:
         if type(step) is not str:
             return True
@@ -124,19 +114,19 @@ class Reach:
             return module.rpartition(".")[2] in self.words
         if step in ("__init__", "__post_init__") and issubclass(type(obj), type):
             return index in self._called or not self.words.isdisjoint(("type", "__class__"))
-        if step.startswith(("<", "__")) or index in self._handed_over or not _is_read_by_name(obj):
+        is_by_name = type(obj) is Globals or (self._by_attribute and _is_read_by_name(obj))
+        if step.startswith(("<", "__")) or not is_by_name:
             return True
         if type(obj) is Globals and self.words.isdisjoint(_FIND_GLOBALS):
             return step in self.words
         return step in self.words or not self.words.isdisjoint(_READ_ANY)
 
     def _add_code(self, function: FunctionType) -> None:
-        if not self._code.get(code := function.__code__):
-            self._code[code] = bytecode.instructions_of(code)
-        words = set(_words(self._code[code]))
+        words = set(_words(bytecode.instructions_of(function.__code__)))
         # A library's closure reads by `getattr` only what is handed over to it.
         is_own = is_users(function.__globals__.get("__name__"))
         self.words |= words if is_own else words - _READ_ANY - _FIND_GLOBALS
+        self.code += [function.__code__] * is_own
 
     def _is_of_a_frame(self, found: Globals) -> bool:
         return any(self._record.objects[at] is found for at in self._record.nodes[0].edges.values())
@@ -145,7 +135,7 @@ class Reach:
 def _is_read_by_name(obj: Any) -> bool:
     """False if a library's code may read it, as that of a base class can."""
     cls = obj if issubclass(type(obj), type) else type(obj)
-    if cls in (Globals, ModuleType, SimpleNamespace, argparse.Namespace):
+    if cls in (ModuleType, SimpleNamespace, argparse.Namespace):
         return True
     return all(is_users(base.__module__) for base in cls.__mro__[:-1]) and cls is not object
 

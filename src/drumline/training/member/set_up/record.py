@@ -126,6 +126,28 @@ def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), ro
     return _Recorder(saved_anyway, room).record(roots)
 
 
+def notes_of(values: Mapping[str, Any], beside: Record) -> dict[str, Node]:
+    """Each value as one node, whose `inner` covers all of it that the record does not."""
+    paths: dict[int, Path] = {0: ()}
+    known, notes = dict[int, Path](), {}
+    for at, node in enumerate(beside.nodes):
+        known[id(beside.objects[at])] = paths.get(at, ())
+        paths |= {
+            child: (*paths.get(at, ()), step) for step, child in node.edges.items() if child not in paths
+        }
+    recorder = _Recorder((), ALL_KEPT_BYTES)
+    for name, value in values.items():
+        with contextlib.suppress(Exception):  # Any object's own code may raise.
+            is_whole = is_frame(value) or kind_of(value) == "value" or isinstance(value, np.ndarray)
+            node = (
+                recorder.record({"": value}).nodes[1]
+                if is_whole
+                else Node(class_name(type(value)), "", "", {}, 0, None)
+            )
+            notes[name] = node._replace(edges={}, inner=recorder.parts_of(value, known))
+    return notes
+
+
 def summary_of_array(array: Any) -> str:
     is_short = arrays.is_dense(array) and array.ndim and 0 < array.nbytes <= 32
     digest = _digest((str(array.dtype), tuple(array.shape), arrays.digest_of(array)))
@@ -264,7 +286,7 @@ class _Recorder:
         if node.kind in ("exempt", "value") or id(obj) in self._within[:-1]:
             return None
         if issubclass(cls, set | frozenset) and not are_plain(obj):
-            return sorted(self._parts_of(each, known) for each in obj)
+            return sorted(self.parts_of(each, known) for each in obj)
         if cls is BuiltinFunctionType:
             return obj.__qualname__
         if node.kind == "array" and _is_large_and_lent(obj):
@@ -273,10 +295,10 @@ class _Recorder:
         if (
             node.kind == "whole" and native_base(cls) is object and node.summary == _digest(None)
         ):  # No pickle.
-            return self._parts_of(contents(obj, "attributes"), known)
+            return self.parts_of(contents(obj, "attributes"), known)
         return None
 
-    def _parts_of(self, obj: Any, known: Mapping[int, Path]) -> str:
+    def parts_of(self, obj: Any, known: Mapping[int, Path]) -> str:
         def classify(path: Path, each: Any) -> Kind:
             return "fixed" if id(each) in known and kind_of(each) not in IMMUTABLE else _classify(path, each)
 

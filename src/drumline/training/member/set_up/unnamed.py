@@ -1,134 +1,119 @@
-"""Set-up's values that the loop's code does not name. A query may still read them from the frame."""
+"""Set-up's variables that no code reads again, and no record holds. A query may read one from the frame."""
 
-import contextlib
 import re
-from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
-from types import FunctionType
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
+from drumline.errors import ResumeError
 from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.code.ownership import is_users
 from drumline.training.member.carried.bytecode import assigned_in_loop
 from drumline.training.member.carried.carrier import Carrier
-from drumline.training.member.carried.frame_reads import Doubt, Scope
-from drumline.training.member.carried.frames import read_variables
+from drumline.training.member.carried.dead_variables import Unrestored
+from drumline.training.member.carried.frames import read_variables, write_variables
 from drumline.training.member.carried.kinds import Globals
-from drumline.training.member.carried.walk import Path
-from drumline.training.member.set_up.edits import NOT, is_among, kept_by
-from drumline.training.member.set_up.first_values import value_of
-from drumline.training.member.set_up.record import (
-    KEPT_BYTES,
-    Node,
-    Pair,
-    Record,
-    is_frame,
-    listed_per_process,
-    record_of,
+from drumline.training.member.set_up.edits import (
+    Resume,
+    declaring,
+    described,
+    is_among,
+    kept_by,
+    shown,
+    why_withheld,
 )
-from drumline.training.member.set_up.sealed_record import digest
+from drumline.training.member.set_up.first_values import value_of
+from drumline.training.member.set_up.record import KEPT_BYTES, Node, Record, listed_per_process, notes_of
 
-Note = tuple[str, tuple[Any, ...] | None]  # A value's digest, and its node if that has a copy of it.
+Scope = FrameType | dict[str, Any]
 
 
 class Unnamed:
-    """Tells `FrameReads` which of them may not be the first, and keeps that known from start to start."""
+    """Compares each with a note from the first start, and can give it its first value or a stand-in."""
 
-    def __init__(self, carrier: Carrier, now: Record, changed: Collection[str] | None) -> None:
-        """`changed` is None unless this is a resume."""
-        self._reads, self._calls, self._now = carrier.reads, carrier.labelled_calls(), now
-        self._is_resumed, self._changed = changed is not None, changed or ()
+    def __init__(self, carrier: Carrier, now: Record, first: Mapping[str, Any], own: Collection[str]) -> None:
+        self._frames = [call.frame for call in carrier.labelled_calls().values()]
+        self._texts = _texts(now, self._frames)
+        carrier.spelt = {word for text in self._texts for word in re.findall(r"\w+", text)}
+        found = [each for each in _unrecorded(carrier, now) if not is_among(each[1], own)]
+        self._places = {name: (scope, value) for scope, name, value in found}
+        self.notes = notes_of({name: value for _, name, value in found}, now)
+        self._first = {name: Node(*each) for name, each in first.get("variables", {}).items()}
 
-    def settle(self, first: Mapping[str, Any], unread: list[Pair], own: Collection[str]) -> dict[str, Any]:
-        """Returns what the next start's `first` needs. `unread` has the differences that were let pass."""
-        passed = first.get("passed", {}) | {pair.path: pair.label for pair in unread}
-        passed = {path: name for path, name in passed.items() if not is_among(name, self._changed)}
-        self._doubt_holders(passed)
-        notes: dict[str, Note | None] = dict(first.get("notes", {}))
-        words, places = self._words(), {id(obj): at for at, obj in enumerate(self._now.objects)}
-        for scope, name, value, is_assigned in self._unrecorded():
-            if is_among(name, own):
+    def differing(self) -> dict[str, tuple[str, str]]:
+        """With the first and the present value, as a message shows them."""
+        both = ((name, self._first[name], now) for name, now in self.notes.items() if name in self._first)
+        return {name: (shown(then), shown(now)) for name, then, now in both if then.inner != now.inner}
+
+    def judge(self, resume: Resume) -> dict[str, str]:
+        """Returns the edits that are not named, with what has changed."""
+        found = {}
+        for name, values in self.differing().items():
+            is_steady = not (resume.is_same_program or resume.is_no_edit(name))
+            is_batch_size = values[0] == str(resume.batch_size) and "batch_size" in resume.changed
+            if is_among(name, kept_by(resume.changed)):
+                self.put_back(name)
+            elif is_among(name, resume.changed) or resume.is_by_size(values):
                 continue
-            if (at := places.get(id(value))) and self._now.nodes[at].edges and not is_frame(value):
-                value = (at,)  # The record answers for its contents.
-            variable, is_kept = name.rpartition(".")[2], is_among(name, kept_by(self._changed))
-            then, note = notes.get(name), _note_of(value) if variable in words else None
-            if not first or (is_kept if is_assigned else is_among(name, self._changed)):
-                notes[name] = note
-            elif then and note and then[0] == note[0]:
-                continue
-            elif is_assigned:  # The checkpoint has its value, or it gets a stand-in.
-                if then and note and self._is_resumed:
-                    self._reads.shown[scope][variable] = self._doubt(name, "is not as it was", NOT)
-            elif then and then[1] and (is_kept or not self._is_resumed):
-                self._reads.shown[scope][variable] = value_of(Node(*then[1]))
+            elif not (is_steady or resume.is_resized):
+                self.put_back(name)
+            elif not is_steady or resume.is_a_limit(values) or is_batch_size:
+                self._withhold(name, why_withheld(name, resume.changed))
             else:
-                what = "is not as it was" if then and note else "cannot be compared with what it was"
-                self._reads.shown[scope][variable] = self._doubt(name, what)
-                notes[name] = then and (then[0], None)  # Or a restart would undo the edit.
-        return {"notes": {name: note for name, note in notes.items() if note}, "passed": passed}
+                found[name] = described(*values)
+        return found
 
-    def _unrecorded(self) -> Iterator[tuple[Scope, str, Any, bool]]:
-        """The variables and globals that the record lacks, and whether the loop assigns them."""
-        for label, (frame, site) in self._calls.items():
-            if is_users(frame.f_globals.get("__name__")):
-                assigned = assigned_in_loop(site, None)
-                for name, value in read_variables(frame).items():
-                    if name not in site.live:
-                        yield frame, f"{label}.{name}", value, name in assigned
-        left: dict[str, dict[Any, Any]] = {}
-        for node, obj in zip(self._now.nodes, self._now.objects, strict=True):
-            if type(obj) is Globals and (module := obj.namespace.get("__name__")) and is_users(module):
-                if module not in left:
-                    left[module] = dict(obj.namespace)
-                for step in *node.edges, *listed_per_process(obj):
-                    left[module].pop(step, None)
-        for module, values in left.items():
-            named = (name for name in values if name.isidentifier() and not name.startswith("__"))
-            yield from ((module, f"{module}.{name}", values[name], False) for name in named)
+    def put_back(self, name: str) -> None:
+        self.notes[name] = first = self._first[name]
+        if (value := value_of(first)) is not None or first.kept == [None]:
+            self._assign(name, value)
+            return
+        why = f"{name} is not as it was when the run began, and Drumline has no copy. {declaring([name])}"
+        variable, scopes = name.rpartition(".")[2], map(read_variables, self._frames)
+        namesakes = sum(variable in each for each in (*scopes, self._frames[-1].f_globals))
+        is_queried = any(re.search(rf"(?i)\b(from|join)\s+{variable}\b", each) for each in self._texts)
+        # A query passes over a stand-in, and takes a namesake or fails without saying why.
+        if (namesakes > 1 or is_queried) and hasattr(type(self._places[name][1]), "columns"):
+            raise ResumeError(f"{why}. The checkpoint is kept")
+        self._withhold(name, why)
 
-    def _doubt_holders(self, passed: Mapping[Path, str]) -> None:
-        now, reads = self._now, self._reads
-        holders: dict[int, list[tuple[int, Any]]] = defaultdict(list)
-        for at, node in enumerate(now.nodes) if passed else ():
-            for step, child in node.edges.items():
-                holders[child].append((at, step))
-        for path, name in passed.items():
-            doubt, at = self._doubt(name, "is not as it was"), 0
-            for key in path:
-                at = now.nodes[at].edges.get(key, at)
-            for each in (found := [at] if at else []):
-                if id(now.objects[each]) in reads.doubted:
-                    continue
-                if now.nodes[each].kind != "value":  # Other variables may have that very value by chance.
-                    reads.doubted[id(now.objects[each])] = doubt._replace(obj=now.objects[each])
-                for holder, step in holders[each]:
-                    label, _, variable = str(step).partition(".")
-                    if not holder and label in self._calls:
-                        reads.shown[self._calls[label].frame][variable] = doubt
-                    elif type(obj := now.objects[holder]) is Globals:
-                        reads.shown[obj.namespace.get("__name__", "")][label] = doubt
-                    found += [holder] if holder else []
+    def _withhold(self, name: str, why: str) -> None:
+        self._assign(name, Unrestored(name, self._places[name][1], why))
 
-    def _words(self) -> set[str]:
-        """Only a variable that some text spells is worth a digest. Any other is in doubt after a restart."""
-        found, code = list(self._now.objects), [call.frame.f_code for call in self._calls.values()]
-        code += [each.__code__ for each in found if type(each) is FunctionType]
-        found += [one for outer in code for each in nested_code(outer) for one in each.co_consts]
-        found += [one for each in found if type(each) is tuple for one in each]
-        texts = {each for each in found if type(each) is str and len(each) <= KEPT_BYTES}
-        return {word for text in texts for word in re.findall(r"\w+", text)}
-
-    def _doubt(self, name: str, what: str, prefix: str = "") -> Doubt:
-        return Doubt(
-            f"{name} {what} when the run began. To go on with its {'saved' if prefix else 'present'} value, "
-            f"resume and pass changed={[*self._changed, prefix + name]} to train. The checkpoint is kept"
-        )
+    def _assign(self, name: str, value: Any) -> None:
+        scope, values = self._places[name][0], {name.rpartition(".")[2]: value}
+        scope.update(values) if isinstance(scope, dict) else write_variables(scope, values)
 
 
-def _note_of(value: Any) -> Note | None:
-    with contextlib.suppress(Exception):  # Any object's own code may raise.
-        _, root, *below = record_of({"": value}, (), KEPT_BYTES).nodes
-        parts = [(each.cls, each.values or each.summary, each.inner, each.edges) for each in (root, *below)]
-        return digest(ascii(parts)), tuple(root) if not below and type(root.kept) in (bytes, list) else None
-    return None
+def _unrecorded(carrier: Carrier, now: Record) -> Iterator[tuple[Scope, str, Any]]:
+    """Without those that the loop assigns, which a checkpoint answers for, and without code."""
+    found: list[tuple[Scope, str, Any]] = []
+    for label, (frame, site) in carrier.labelled_calls().items():
+        if is_users(frame.f_globals.get("__name__")):
+            left_out = site.live | assigned_in_loop(site, None)
+            found += [
+                (frame, f"{label}.{n}", v) for n, v in read_variables(frame).items() if n not in left_out
+            ]
+    left: dict[int, dict[str, Any]] = {}  # A function that was sent by value has a namespace of its own.
+    recorded: set[tuple[int, Any]] = set()
+    for node, obj in zip(now.nodes, now.objects, strict=True):
+        if type(obj) is Globals or issubclass(type(obj), ModuleType):
+            space = obj.namespace if type(obj) is Globals else vars(obj)
+            left[id(space)] = space
+            recorded |= {(id(space), name) for name in (*node.edges, *listed_per_process(obj))}
+    for key, space in left.items():  # Other functions may use a global that no text spells.
+        if (module := space.get("__name__")) and is_users(module):
+            names = (name for name in sorted(carrier.spelt & space.keys()) if not name.startswith("__"))
+            found += [
+                (space, f"{module}.{name}", space[name]) for name in names if (key, name) not in recorded
+            ]
+    return (each for each in found if not issubclass(type(each[2]), FunctionType | type | ModuleType))
+
+
+def _texts(now: Record, frames: list[FrameType]) -> set[str]:
+    """All texts in set-up's values and code."""
+    found, code = list(now.objects), [frame.f_code for frame in frames]
+    code += [each.__code__ for each in found if type(each) is FunctionType]
+    found += [one for outer in code for each in nested_code(outer) for one in each.co_consts]
+    found += [one for each in found if type(each) is tuple for one in each]
+    return {each for each in found if type(each) is str and len(each) <= KEPT_BYTES}
