@@ -12,22 +12,28 @@ silently undid another job's commit. Three independent checks (models) found tha
 | The job's newest read counts | A second read, such as a count, hides what the first has missed |
 | The job's first read counts for ever | A job that reads, mends and writes in a loop is refused for commits that it has seen |
 | Any write of the job clears its reads | An append, or a write to one day, hides a commit to another day |
+| A read counts for the whole table | A job that has read day 1 may not rewrite day 2 from a fresh read. This was the first fix |
+| A write and a new read clear all reads | A job that writes day 1, counts the table and writes day 2 undoes a commit to day 2. So was this |
 
-**Choice.** `data/seen.py` notes each read among the job's facts, so it counts in every step and process, and `--redo` drops
-it. The oldest read is the base. Reads are cleared only by a write or refusal that is followed by a new read.
+**Choice.** `data/seen.py` notes each query among the job's facts, with the partitions that its filters keep. So it counts in
+every step and process, and `--redo` drops it. The oldest read of a partition is the base. It is cleared only by a write of that
+partition, or a refusal, that is followed by a new read. A plan that reads the table itself, and otherwise only files, is judged by
+its own read. Otherwise a count in an early step would refuse a later step's sound rewrite in every retry.
 
 For Delta, the versions since the base are cut into runs of other jobs' commits, and a run conflicts if it changed the files
 that the write replaces. A compaction between the read and the write does not count. A table goes by its resolved place, since
 a copy has the same id. Rows whose plan reads the table also conflict with the job's own later commits, as in 0.8.0: there it
 is certain that they would undo them.
 
-`write_parquet` had the same hole. Its version is the number of the table's newest receipt, which each query notes. A plan that
-reads the old files lists them anew, and is judged by that list alone.
+`write_parquet` had the same hole. Its version was first the number of the table's newest receipt, which a tester (a model) got
+past in eight ways, such as a drop or a write to a partition's own folder. It is now a digest of the names in each folder.
 
-**Costs.** Each query of a Parquet folder, `read_delta`, `dl.kept` and `keep` makes a round trip to the controller. `read_delta(version=)` also opens the
-newest version. A job that reads a table only to count it, and later overwrites it, is refused once if another job has changed
-those rows in between.
+**Costs.** Each query of a Parquet or Delta table, `dl.kept` and `keep` makes up to three round trips to the controller.
+`read_delta(version=)` also opens the newest version. A job that reads a partition only to count it, and later overwrites it
+with other rows, is refused if another job has changed it in between.
 
-**What is left.** A job that writes, reads again, and then writes rows from its first read is believed to have seen the table.
-A Parquet table shows only the last 32 of Drumline's writes through its own folder. Noting each file that was read would show
-all, but the job's log would grow with its input.
+**What is left.** These are believed to have seen the table:
+
+- A job that replaces a partition, reads it again, and then writes rows from its first read. A merge whose key has no partition's column counts as replacing all.
+- A plan that reads the table, and also files to which the job had written older rows of it.
+- A Parquet query of named files, of over 16 tables, or beyond a table's last 2,000 folders, since a job's log must not grow with its input.

@@ -11,4 +11,4 @@ exited with 0, and the added rows were gone.
 for the table.
 
 **Test.** `test_no_write_undoes_a_commit_since_the_jobs_read_however_the_rows_went` and those after it in
-`tests/data/lake/test_writing.py`, `test_any_call_that_gives_rows_counts_as_a_read` in `tests/data/test_kept_rows.py`, `test_collected_rows_do_not_undo_another_jobs_write` in `tests/data/test_whole_tables.py`, and the last test of `tests/steps/test_stored_delta_writes.py`.
+`tests/data/lake/test_writing.py`, `test_any_call_that_gives_rows_counts_as_a_read` in `tests/data/test_kept_rows.py`, `tests/data/test_seen_tables.py`, and the last test of `tests/steps/test_stored_delta_writes.py`.

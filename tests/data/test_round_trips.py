@@ -1,7 +1,6 @@
 """Whatever Polars, pandas or DuckDB writes comes back whole, though its values look like untidiness."""
 
 import random
-from functools import partial
 
 import duckdb
 import pandas as pd
@@ -71,7 +70,7 @@ def by_duckdb(rows, path, separator):
 @pytest.mark.parametrize("writer", [by_polars, by_pandas, by_duckdb])
 @pytest.mark.parametrize(("format", "seeds"), [("csv", 150), ("ndjson", 30), ("parquet", 15)])
 def test_what_a_library_writes_comes_back_whole(tmp_path, writer, format, seeds):
-    reader = partial(dl.read_csv, total_rows="keep") if format == "csv" else getattr(dl, f"read_{format}")
+    reader = getattr(dl, f"read_{format}")
     for seed in range(seeds):
         rng = random.Random(seed)
         rows, path = table(rng), tmp_path / f"{seed}.{format}"

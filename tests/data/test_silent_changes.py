@@ -244,7 +244,7 @@ def test_the_one_csv_file_without_a_last_line_end_is_refused(tmp_path, split_byt
 def test_a_row_of_totals_is_refused_under_a_declared_schema(tmp_path):
     path = write(tmp_path / "a.csv", "shop,cents\na,100\nb,200\nc,400\nTotal,700\n")
     schema = {"shop": pl.String, "cents": pl.Int64}
-    with pytest.raises(dl.InputError, match="line 5: 'Total' begins the last row"):
+    with pytest.raises(dl.InputError, match="line 5: 'Total' begins a row"):
         read(dl.read_csv(path, schema=schema))
     assert read(dl.read_csv(path, schema=schema, comment_prefix="Total")).height == 3
     assert read(dl.read_csv(path, schema=schema, total_rows="keep")).height == 4

@@ -101,20 +101,25 @@ def test_a_clean_table_is_not_taken_for_another_layout(tmp_path, seed):
     assert_frame_equal(read(dl.read_csv(path), rng.choice([50, 1 << 20])), rows)
 
 
-def test_a_row_of_totals_below_texts_is_refused_until_the_program_chooses(tmp_path):
+def test_a_row_of_totals_below_texts_is_refused_unless_the_sum_is_wrong(tmp_path):
     rows = "name;km\nQuay;1,5\nMill;2,25\n"
     path = write(tmp_path / "a.csv", rows + "Total;3,75\n")
     with pytest.raises(dl.InputError, match=r"line 4: .*comment_prefix='Total'.*total_rows"):
         read(dl.read_csv(path))
     assert read(dl.read_csv(path, comment_prefix="Total")).height == 2
     assert read(dl.read_csv(path, total_rows="keep")).height == 3
+    assert read(dl.read_csv(write(tmp_path / "b.csv", rows + "Total;7,5\n"))).height == 3
 
 
 @pytest.mark.parametrize("split_bytes", [7, 64, 1 << 20])
-@pytest.mark.parametrize("end", ["Total,7\n", '"Grand total",7\r\n,\n' + "\n" * 200, "SUM:,1"], ids=len)
+@pytest.mark.parametrize(
+    "end",
+    ["Total,100,\nSource: ERP,,\n", '"Grand total",100,"a\nb"\r\n,,\n' + "\n" * 200, "SUM:,100,\n"],
+    ids=len,
+)
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])
 def test_a_last_row_of_totals_is_refused_whatever_was_sampled(tmp_path, split_bytes, end, pack):
-    rows = "shop,amount\n" + "Total,2\nQuay,3\n" * 20
+    rows = "shop,amount,note\n" + "Mill,2,a\nQuay,3,b\n" * 20
     for name in "ac":
         write(tmp_path / f"{name}.csv", rows)
     options = {"infer_schema_files": 1, "infer_schema_length": 5}
@@ -124,7 +129,9 @@ def test_a_last_row_of_totals_is_refused_whatever_was_sampled(tmp_path, split_by
         read(dl.read_csv(tmp_path, **options), split_bytes)
 
 
-@pytest.mark.parametrize("text", ["word\npart\ntotal\n", 'a,b\nx,y\nz,"one\nTotal,5"\n', "a,b\nx,y\nsum,z\n"])
+@pytest.mark.parametrize(
+    "text", ["word\npart\ntotal\n", 'a,b\nx,y\nz,"one\nTotal,5"\n', "a,b\nx,7\nTotal,3\n"]
+)
 def test_a_last_row_that_holds_no_sum_is_a_row(tmp_path, text):
     assert read(dl.read_csv(write(tmp_path / "a.csv", text))).height == 2
 

@@ -1,6 +1,5 @@
 """A table that lacks rows is not read, and another format's table is not written over."""
 
-import contextlib
 import os
 import shutil
 from datetime import datetime
@@ -262,22 +261,3 @@ def test_a_glob_is_read_though_the_store_refuses_it_as_a_name(s3_store, glob, re
     s3_store.objects |= dict.fromkeys(["t/a.csv", "t/b.csv"], b"n\n1\n")
     s3_store.refuse = lambda request: refusal if glob in request.key else None
     assert dl.read_csv(f"s3://b/{glob}", storage_options=s3_store.options()).count() == 2
-
-
-@pytest.mark.parametrize("day", [None, 1, 2], ids=["whole", "another day", "the same day"])
-def test_collected_rows_do_not_undo_another_jobs_write(connected, tmp_path, day):
-    def mend():
-        rows = dl.from_polars(old.filter(day=day) if day else old).with_columns(pl.col("id") + 10)
-        rows.write_parquet(table, partition_by="day", overwrite=True, partitions=day and {"day": [day]})
-
-    first = dl.from_polars(pl.DataFrame({"id": [1, 2], "day": [1, 2]}))
-    first.write_parquet(table := tmp_path / "trips", partition_by="day")
-    old = dl.read_parquet(table).collect()
-    mend(), mend()
-    rival = f"dl.range(1).with_columns(day=pl.lit(2, pl.Int64)).write_parquet('{table}'"
-    connected.run(f"import drumline as dl, polars as pl; {rival}, partitions=dict(day=[2]))")
-    with contextlib.nullcontext() if day == 1 else pytest.raises(dl.Error, match="would undo that change"):
-        mend()
-    old = dl.read_parquet(table).collect()
-    assert 0 in old["id"]
-    mend()

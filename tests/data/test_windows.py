@@ -367,3 +367,9 @@ def test_a_window_that_looks_ahead_does_not_depend_on_the_cuts(connected, monkey
     ends = frame["at"].dt.offset_by(period).cum_max()  # As Polars has them on one thread.
     expected = frame["at"].search_sorted(ends, "right") - pl.int_range(1, len(frame) + 1, eager=True)
     assert found.collect()["len"].to_list() == expected.to_list()
+
+
+def test_no_empty_window_is_made_up(monkeypatch):
+    monkeypatch.setattr(sizes, "BLOCK_BYTES", 900)
+    frame, call = ROWS.select("id", "hours"), pl.col("hours").get(0).rolling("id", period="9i").alias("a")
+    assert rolling.in_slices(frame, [], call).equals(frame.select(call)["a"])

@@ -1,16 +1,23 @@
 """What a job has seen of a table or a kept name, so that no write undoes a commit that came after that.
 
-No plan shows rows that went through `collect`, a task or an earlier step, so the job's reads are noted. They
-stand until the job has written or been refused there, and has then read again. See journal/seen-versions.md.
+No plan shows rows that went through `collect`, a task or an earlier step, so the job's reads are noted.
+Those of a partition stand until the job has written it or been refused, and has then read it again.
+See journal/seen-versions.md.
 """
 
-import os
+import pickle
+from collections.abc import Collection, Iterable
+from contextlib import suppress
 from typing import Any, NamedTuple
 
+from drumline.data.files.hive import partition_of
+from drumline.data.files.partition_choice import Window
 from drumline.runtime.replay import effects, facts
 from drumline.runtime.variables.following import follower
 
+WHOLE = ("",)  # As the folders of a read or a write. They are relative to the table.
 _READ, _WROTE, _REFUSED = "read", "wrote", "refused"
+_MOST_FOLDERS, _LONGEST_WINDOW_BYTES = 1000, 16 << 10  # Beyond these, it counts for the whole table.
 
 
 class Read(NamedTuple):
@@ -22,36 +29,64 @@ class Seen(NamedTuple):
     kind: str
     key: str
 
-    def read(self, version: object) -> None:
+    def read(self, version: object, folders: Collection[str] = WHOLE, window: Window | None = None) -> None:
         # An executor's rows come from a plan, and a worker's import repeats the program's.
         if not (effects.is_executor or follower.is_importing):
-            facts.note(self.kind, self.key, (_READ, version))
+            pickled = pickle.dumps(window) if window else b""
+            self._note(_READ, version, folders, pickled if len(pickled) <= _LONGEST_WINDOW_BYTES else b"")
 
-    def wrote(self, version: object) -> None:
-        facts.note(self.kind, self.key, (_WROTE, version))
+    def wrote(self, version: object, folders: Collection[str] = WHOLE) -> None:
+        self._note(_WROTE, version, folders)
 
     def refused(self) -> None:
-        facts.note(self.kind, self.key, (_REFUSED, None))
+        self._note(_REFUSED, None, WHOLE)
 
-    def reads(self) -> list[Read]:
-        """Those on which the job's next write may rest, oldest first."""
-        reads, last = list[Read](), _READ
+    def _note(self, deed: str, version: object, folders: Collection[str], window: bytes = b"") -> None:
+        value = deed, version, tuple(sorted(folders)) if len(folders) <= _MOST_FOLDERS else WHOLE, window
+        for fact in reversed(facts.find(self.kind, self.key)) if deed == _READ else ():
+            if fact.value == value:
+                return
+            if fact.value[0] != _READ:
+                break
+        facts.note(self.kind, self.key, value)
+
+    def versions(self) -> list[Any]:
+        """All that the job has read."""
+        return [fact.value[1] for fact in facts.find(self.kind, self.key) if fact.value[0] == _READ]
+
+    def reads(self, folders: Collection[str] = WHOLE) -> dict[str, list[Read]]:
+        """For each of these partitions, those on which the job's next write of it may rest, oldest first."""
+        reads, ended = {each: list[Read]() for each in folders}, set[str]()
         for fact in facts.find(self.kind, self.key):
-            deed, version = fact.value
-            if deed == _READ:
-                reads = [*(reads if last == _READ else ()), Read(version, fact.step)]
-            last = deed
-        return [each for each in reads if each.version is not None] or reads
+            deed, version, own, window = fact.value
+            if deed != _READ:
+                ended |= {each for each in folders if _is_within(each, own)}
+                continue
+            for each in _within_window([e for e in folders if _may_overlap(e, own)], window):
+                reads[each] = [*(() if each in ended else reads[each]), Read(version, fact.step)]
+                ended.discard(each)
+        return {name: [e for e in found if e.version is not None] or found for name, found in reads.items()}
 
-    def own(self) -> list[Any]:
-        """The versions that the job has made, which outlast a `--redo`."""
+    def own(self, folder: str | None = None) -> list[Any]:
+        """The job's own versions, which outlast a `--redo`. With a folder, those that replaced it."""
         noted = (fact.value for fact in facts.find(self.kind, self.key, with_redone=True))
-        return [version for deed, version in noted if deed == _WROTE]
+        written = ((version, own) for deed, version, own, _ in noted if deed == _WROTE)
+        return [version for version, own in written if folder is None or _is_within(folder, own)]
 
 
-def parquet_table(folder: str) -> Seen:
-    """Its versions are its receipts' numbers, and those that the job has made are their writes' tags."""
-    return Seen("parquet", os.path.realpath(folder) if folder.startswith("/") else folder)
+def _is_within(folder: str, others: Iterable[str]) -> bool:
+    return any(partition_of(each).items() <= partition_of(folder).items() for each in others)
+
+
+def _may_overlap(folder: str, others: Iterable[str]) -> bool:
+    own = partition_of(folder)
+    return any(all(own.get(key, text) == text for key, text in partition_of(e).items()) for e in others)
+
+
+def _within_window(folders: list[str], window: bytes) -> Collection[str]:
+    with suppress(Exception):  # It may be of another release of Polars.
+        return pickle.loads(window).among(folders) if window else folders
+    return folders
 
 
 def advice(step: str, is_stored: bool) -> str:

@@ -476,6 +476,7 @@ def test_only_another_jobs_commits_to_the_replaced_rows_conflict(table):
     deltalake.DeltaTable(table).optimize.compact()
     for _ in range(2):
         write(rows.filter(day=1), table, mode="overwrite", partitions={"day": [1]})
+        assert dl.read_delta(table).count() == 4  # That is no new beginning for another day.
     with pytest.raises(dl.Error, match="would undo"):
         write(rows.filter(day=2), table, mode="overwrite", partitions={"day": [2]})
     assert rows_of(table) == [*FIRST, (4, 2, 40)]
@@ -486,11 +487,20 @@ def test_a_table_that_has_been_made_since_the_jobs_read_is_not_overwritten(table
     if not was_there:
         shutil.rmtree(table)
     with contextlib.suppress(dl.InputError):
-        dl.read_delta(table)
+        dl.read_delta(table).count()
     shutil.rmtree(table, ignore_errors=True)
     rival_appends(table, (4, 1, 40))
     with pytest.raises(dl.Error, match="would undo"):
         write(trips(*FIRST), table, mode="overwrite")
+
+
+def test_a_read_that_no_written_row_rests_on_refuses_nothing(table):
+    dl.read_delta(table).filter(day=1).count()
+    rival_appends(table, (4, 2, 40))
+    write(dl.read_delta(table).filter(day=2).collect(), table, mode="overwrite", partitions={"day": [2]})
+    rival_appends(table, (5, 1, 50))
+    dl.read_delta(table).unique("trip").write_delta(table, mode="overwrite")
+    assert rows_of(table) == [*FIRST, (4, 2, 40), (5, 1, 50)]
 
 
 def test_a_table_is_restored_from_its_copy(table, tmp_path):

@@ -16,15 +16,14 @@ from drumline.data.files.folders import WILDCARD, FolderSearch, Leftovers, Table
 from drumline.data.files.hive import folder_of, partition_of
 from drumline.data.files.included import as_found, as_pinned, may_name_included
 from drumline.data.files.local import LocalStorage
-from drumline.data.files.lost_partitions import Loss, table_of
+from drumline.data.files.lost_partitions import Loss
 from drumline.data.files.missed import losses_met, unannounced_writes
 from drumline.data.files.partition_choice import Choice, Spread, Window
 from drumline.data.files.program_files import check_names
-from drumline.data.files.receipts import receipt_at
 from drumline.data.files.s3 import S3Storage
+from drumline.data.files.seen_files import note_missing, note_read
 from drumline.data.files.written_names import WriteId, incomplete_writes, marked_by, shortfalls, written_by
 from drumline.data.formats.parquet.keys import NOTE as KEYS_NOTE
-from drumline.data.seen import parquet_table
 from drumline.data.sources.source import Split
 from drumline.data.write.destination import Destination
 from drumline.data.write.staging import (
@@ -45,6 +44,7 @@ Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 Filters = Callable[[], Sequence[pl.Expr | None]]  # Of a plan's scans of one source.
 
 _PIN_FORMAT = 1
+_ALL_FILES = "*", "**", "*.parquet"
 _LOOKS = 8
 _COMPRESSED = (".gz", ".gzip", ".zst", ".zstd", ".bz2", ".xz", ".zip")
 _EXPANSION = 5  # A guess, which only sizes tasks.
@@ -121,7 +121,7 @@ class Listing:
         """Enters about so many of a table's partitions. What is wrong in one is left to its queries."""
         searches: list[FolderSearch] = []
         try:
-            files, roots, _ = self._look(Spread(count or sys.maxsize), searches, is_survey=True)
+            files, roots, _ = self._look(Spread(count or sys.maxsize), searches)
         except InputError as error:
             if isinstance(error, TableError) or not searches[-1].has_met_partitions:
                 raise
@@ -142,17 +142,14 @@ class Listing:
         return Survey(files, roots, [each for each in others if keys >= partition_of(each).keys()])
 
     def _look(
-        self,
-        choice: Choice | None = None,
-        searches: list[FolderSearch] | None = None,
-        is_survey: bool = False,
+        self, choice: Choice | None = None, searches: list[FolderSearch] | None = None
     ) -> tuple[list[File], set[str], list[Loss]]:
-        """`searches` gets those that were made. A survey need not know what a table lacks."""
+        """A survey gets the `searches` that were made, and need not know what a table lacks."""
         last: object = None
         markers: list[str] = []
 
         def losses(files: list[File], unfinished: WriteId | None = None) -> list[Loss]:
-            lost = losses_met(search, files, unfinished) if not is_survey else []
+            lost = losses_met(search, files, unfinished) if searches is None else []
             if search.pruned and not all(each.is_named for each in lost):
                 return self._look()[2]  # Old writes only counted their partitions, so all must be seen.
             return lost
@@ -166,6 +163,8 @@ class Listing:
             except _NoFilesError as error:  # The folder's first write may have committed.
                 if any(self._finish_write(finish_committed, path) for path in search.stagings):
                     continue
+                if len(self.named) == 1 and not (self._glob and WILDCARD.search(self.named[0])):
+                    note_missing(self.named[0])  # That there are no rows is also something to build on.
                 raise InputError(*error.args) from None
             strays, doubtful = search.late_copies()
             void = strays | self._early_markers(set(search.markers) - strays, search.parts)
@@ -179,7 +178,7 @@ class Listing:
                     break
                 self._finish_write(finish_marked, markers[0])
             elif not any(self._finish_write(finish_committed, path) for path in search.stagings):
-                if is_survey and search.pruned:
+                if searches is not None and search.pruned:
                     return files, roots, []
                 # Part of a write's files may be what was asked for, or what a commit had moved in by then.
                 # So may a folder whose marker was listed before its write's receipt.
@@ -187,7 +186,7 @@ class Listing:
                 lost = losses(files) if roots else []
                 complaint = _on_doubtful(doubtful - set(self.named), files)
                 # No slip speaks for other writers' files, so they must be the same in two looks.
-                is_overtaken = not is_survey and search.is_overtaken(files)
+                is_overtaken = searches is None and search.is_overtaken(files)
                 others = {file for file in files if not written_by(file.path)} if is_overtaken else None
                 signs = parts, strays, complaint, lost, unannounced_writes(search)
                 if not (doubts := (any(signs) or is_overtaken or not files) and (signs, others)):
@@ -261,12 +260,10 @@ class Listing:
     @making_lasting_objects()
     def pin(self, window: Window | None = None) -> bytes:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
-        files, roots, lost = self._look(window, made := list[FolderSearch]())
-        if len(tables := set(map(table_of, roots))) == 1 and any(e.path.endswith(".parquet") for e in files):
-            receipts = filter(None, (receipt_at(file.path) for file in made[-1].receipts))
-            numbers = [each.number for each in receipts if each.folder in tables]
-            parquet_table(*tables).read(max(numbers, default=0))
+        files, roots, lost = self._look(window)
         pinned = encode_pins(files := window.files_among(files) if window else files)
+        if all(each in roots or os.path.basename(each) in _ALL_FILES for each in self.named):
+            note_read([file.path for file in files], roots if roots == {*self.named} else (), window)
         self._earlier = self._known() if window else {}
         self._latest = pinned, files
         if lost or self.losses_at(pinned):
@@ -280,6 +277,9 @@ class Listing:
     def check_in_worker(self, pinned: bytes, window: Window | None) -> None:
         if isinstance(self.storage, LocalStorage):
             check_names(partial(self.files, window), decode_pins(pinned), self.storage.is_programs)
+
+    def note_query(self, filters: Filters) -> None:
+        """Among what the job has seen. A folder's `pin` has done that."""
 
     def scanned_for(self, predicate: pl.Expr | None) -> "Listing":
         """Without files that are known to have no row for the filter. Only a table's log can know."""

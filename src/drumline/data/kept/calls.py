@@ -9,14 +9,13 @@ from typing import Any, get_args
 
 from drumline.data.kept.source import KeptSource
 from drumline.data.kept.writing import write
-from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.pinning import pin
-from drumline.data.logical.plan import Plan, Scan, sources_of, walk
+from drumline.data.logical.plan import Plan, Scan
 from drumline.data.logical.regrouping import pending_groupings
 from drumline.data.materializing import new_prefix
 from drumline.data.planner.query import run_query
 from drumline.data.seen import Seen, advice
-from drumline.data.stored_plans import StoredPlan, versions_of
+from drumline.data.stored_plans import StoredPlan, all_sources, versions_of
 from drumline.errors import InputError, PlanError
 from drumline.protocol.kept_messages import (
     Exists,
@@ -119,12 +118,12 @@ def _order(plan: Plan, name: str, days: float, exists: Exists) -> KeepOrder:
     named = [each for each in _ask(ListKept(name)) if each.expires_at is not None]
     if not named or exists == "reuse":
         return order()
-    read = {each.artifact.owner for each in _kept_sources(plan) if each.name == name}
+    read = {e.artifact.owner for e in all_sources(plan) if isinstance(e, KeptSource) and e.name == name}
     now, seen = named[0], _seen(name)
     if exists == "error":
         raise InputError(refusal(order(), now.job))
     is_own = now.job == current_session().caller.job or now.version in seen.own()
-    stale = [each.step for each in seen.reads() if each.version != now.version and not is_own]
+    stale = [each.step for each in seen.reads()[""] if each.version != now.version and not is_own]
     if stale or (read and now.version not in read):
         seen.refused()
         remedy = advice(stale[0] if stale else "", is_stored=put_off.get() is not None)
@@ -137,15 +136,6 @@ def _check_folder(name: str, will_keep: bool, session: Session | None = None) ->
         from drumline.runtime.session import private_sessions  # A program that joins a cluster is spared it.
 
         private_sessions.hold_kept_name(session, name, will_keep)
-
-
-def _kept_sources(plan: Plan) -> list[KeptSource]:
-    """With those that materialized rows were made from."""
-    plans = [plan]
-    for each in plans:
-        inputs = {node.result.query.pinned.plan for node in walk(each) if isinstance(node, Materialized)}
-        plans += inputs.difference(plans)
-    return [source for each in plans for source in sources_of(each) if isinstance(source, KeptSource)]
 
 
 def _keep(order: KeepOrder, plan_and_prefix: Callable[[], tuple[Plan, str]]) -> Artifact:

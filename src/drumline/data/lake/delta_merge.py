@@ -10,6 +10,7 @@ from typing import Any
 import polars as pl
 
 from drumline.data import actions
+from drumline.data.files.listing import Filters
 from drumline.data.lake.delta_log import Version
 from drumline.data.lake.delta_rows import Shape, is_among
 from drumline.data.lake.listing import TableListing, source_over
@@ -32,6 +33,9 @@ class _SomeFiles(TableListing):
         """The program has not seen these rows, so they do not count among those that it has queried."""
         return self
 
+    def note_query(self, filters: Filters) -> None:
+        """Nor among those that the job has seen."""
+
 
 class Merge:
     """Its rows are made once, so that each query has the same keys."""
@@ -52,7 +56,7 @@ class Merge:
                 f"which is right. Choose first, as with sort(...).unique({list(on)}, keep='last')."
             )
         inner = [key for key in shape.keys if key in on]
-        self._inner = {key: _values(self._keys, key) for key in inner}
+        self.inner = {key: _values(self._keys, key) for key in inner}
         self._within: list[pl.Expr] = []
         for key in (key for key in on if shape.schema[key] in (pl.String, pl.Date, pl.Int32, pl.Int64)):
             column = pl.col(key)
@@ -66,7 +70,7 @@ class Merge:
         """The files that have any of the keys."""
         snapshot = version.snapshot
         passes = may_pass(snapshot, reduce(and_, self._within, pl.lit(True)))
-        near = [each for each in compress(snapshot.entries, passes) if is_among(each.partition, self._inner)]
+        near = [each for each in compress(snapshot.entries, passes) if is_among(each.partition, self.inner)]
         if unknown := [each for each in near if (each.path, each.deleted) not in self._holds]:
             paths = _values(
                 Join((_scan(version, unknown, _PATH), self._keys), self._on, self._on, "semi"), _PATH

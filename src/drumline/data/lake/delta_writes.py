@@ -12,21 +12,21 @@ import secrets
 import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import islice, pairwise, product
 from typing import Any, NamedTuple
 
 import msgspec
 import polars as pl
 
 from drumline.data import actions
-from drumline.data.files.hive import partition_values
+from drumline.data.files.hive import folder_name, partition_values
 from drumline.data.files.named_partitions import NamedPartitions, Partitions
 from drumline.data.lake.delta_log import Version, check_removable
 from drumline.data.lake.delta_merge import Merge
 from drumline.data.lake.delta_reads import SeenTable
-from drumline.data.lake.delta_rows import NewFile, Shape, WriteDelta, is_among, table_type
+from drumline.data.lake.delta_rows import NewFile, Shape, WriteDelta, is_among, key_text, table_type
 from drumline.data.lake.delta_store import unescaped
-from drumline.data.lake.listing import FILES
+from drumline.data.lake.listing import FILES, listing_of
 from drumline.data.lake.snapshot import Entry
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan
@@ -34,7 +34,7 @@ from drumline.data.materializing import new_prefix
 from drumline.data.planner.planner import plan_last_stage
 from drumline.data.planner.query import Query, run_query
 from drumline.data.seen import Read, advice
-from drumline.data.stored_plans import StoredPlan, versions_of
+from drumline.data.stored_plans import StoredPlan, listings_of, reads_only_files, versions_of
 from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
 from drumline.data.write.publish import confirm, notes_for, with_few_keys
@@ -96,11 +96,11 @@ class DeltaCall:
     target: Target
     named: dict[str, set[Any]]
     table_id: str
-    base: int
+    base: int  # After it, even the job's own commits conflict.
     files: str  # Their folder. A later write's sorts later, so the rows' order never depends on a tag.
     tag: str
     prefix: str
-    read: Read | None = None  # The oldest version on which its rows may rest. Release 0.8.0 stored none.
+    seen: int | None = None  # The oldest version on which its rows rest, if the plan alone shows that.
 
     @classmethod
     def of(cls, plan: Plan, target: Target, inputs: dict[str, StoredPlan]) -> "DeltaCall":
@@ -117,8 +117,8 @@ class DeltaCall:
         tag, named = secrets.token_hex(8), _named(target.partitions, shape)
         lasting = target._replace(name=folder.url, keys=shape.keys, partitions=None)
         files, prefix = f"{FILES}{newest.number + 1:010}-{tag}", new_prefix(current_session())
-        base, read = _bases_of(plan, lasting, newest)
-        return cls(inputs, lasting, named, newest.id, base, files, tag, prefix, read)
+        base, seen = _bases_of(plan, lasting, newest)
+        return cls(inputs, lasting, named, newest.id, base, files, tag, prefix, seen)
 
     def fields(self) -> dict[str, Any]:
         name, own = self.target.name, {"tag": self.tag, "kept": [self.prefix], "is_delta": True}
@@ -138,18 +138,17 @@ class DeltaCall:
             attempt.make(plan, f"{self.prefix}{versions_of(plan)}-")
 
 
-def _bases_of(plan: Plan, target: Target, newest: Version) -> tuple[int, Read]:
-    """The version after which any commit conflicts, and the one after which another job's does.
-
-    Rows that the plan reads from the table stand for it as it was then, unless that version was chosen.
-    """
+def _bases_of(plan: Plan, target: Target, newest: Version) -> tuple[int, int | None]:
+    """Rows that the plan reads from the table stand for it as it was then, unless that version was chosen."""
     if target.mode not in ("overwrite", "merge") or not newest.table:
-        return newest.number, Read(newest.number, "")
-    listings = (seen := target.seen()).behind(plan, newest.id)
-    base = min([newest.number, *(int(each.state) for each in listings if not each.is_stated)])
-    stated = (getattr(each.table, "newest", None) for each in listings)
-    reads = [*seen.reads(newest.id), *(Read(each, "") for each in (base, *stated) if each is not None)]
-    return base, min(reads, key=lambda each: each.version)
+        return newest.number, newest.number
+    listings = filter(None, (listing_of(source) for _, source, _ in listings_of(pin(plan))))
+    place, alike = target.seen().place, (each for each in listings if each.table.id == newest.id)
+    own = [
+        each for each in alike if SeenTable(each.table.location, each.table.storage_options).place == place
+    ]
+    base = min([newest.number, *(int(each.state) for each in own if not each.is_stated)])
+    return base, min(each.newest_seen for each in own) if own and reads_only_files(plan) else None
 
 
 def _shape(plan: Plan, target: Target, version: Version) -> Shape:
@@ -187,6 +186,7 @@ class _Attempt:
         self._folder = call.target.folder()
         self._files, self._all_attempts = self._folder.destination, f"{self._folder.path}/{call.files}"
         self._merge: Merge | None = None
+        self._reader = ""  # The step whose read is the oldest that counts.
         self._new: list[NewFile] = []
         self._sizes: dict[str, int] = {}  # Of all files in its folder.
         self._offered: list[int] = []  # A process that has no log knows them only by this.
@@ -256,14 +256,22 @@ class _Attempt:
 
     def _check_has_seen(self) -> None:
         """Since the job's read, only its own commits and compactions may have touched these rows."""
-        call, last = self._call, self.newest.number
-        if (first := call.read.version if call.read else call.base) >= last:
+        call, last, seen = self._call, self.newest.number, self._target.seen()
+        reads = seen.reads(self.newest.id, self._folders()) if call.seen is None else [Read(call.seen, "")]
+        first, self._reader = min([*reads, Read(call.base, "")], key=lambda each: each.version)
+        if first >= last:
             return
-        own = {each for each in self._target.seen().own(self.newest.id) if first < each <= call.base}
+        own = {each for each in seen.own(self.newest.id) if first < each <= call.base}
         if self._change(first, own):
             harmless = own | set(filter(self.newest.changes_no_row, range(first + 1, last + 1)))
             if change := self._change(first, harmless):
                 raise self._conflict(change)
+
+    def _folders(self) -> list[str]:
+        """The partitions in which it replaces rows."""
+        named = dict(islice(self._merge.inner.items(), 1)) if self._merge else self._call.named
+        names = ([folder_name(key, key_text(value)) for value in values] for key, values in named.items())
+        return [] if self._target.mode == "append" else ["/".join(each) for each in product(*names)]
 
     def _change(self, first: int, harmless: set[int]) -> str:
         """What the other commits after that version have done to the files that this write replaces."""
@@ -291,11 +299,11 @@ class _Attempt:
             raise self._conflict(change)
 
     def _conflict(self, what: str) -> Error:
-        is_stored, read = bool(self._call.inputs), self._call.read
-        self._target.seen().refused()
+        if not (is_stored := bool(self._call.inputs)):  # A stored call's rows stay as old as they are.
+            self._target.seen().refused()
         return (ResumeError if is_stored else Error)(
             f"write_delta: {self._target.name} {what} since it was read for this write, which would undo "
-            f"that change. Nothing was written. {advice(read.step if read else '', is_stored)}"
+            f"that change. Nothing was written. {advice(self._reader, is_stored)}"
         )
 
     def _stage(self, plan: Plan, origin: Plan, shape: Shape, prefix: str) -> None:
@@ -369,7 +377,7 @@ class _Attempt:
             self.newest.sync({*(each["number"] for each in offers), *self._offered, self.newest.number})
         numbers = self._offered if maker == self._id else [e["number"] for e in offers if e["maker"] == maker]
         for number in numbers[-1:]:
-            self._target.seen().wrote(self.newest.id, number)
+            self._target.seen().wrote(self.newest.id, number, self._folders())
         with contextlib.suppress(OSError):
             for each in self._files.entries(self._all_attempts):
                 if each.is_folder and os.path.basename(each.path.rstrip("/")) != str(maker):

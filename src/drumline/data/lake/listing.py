@@ -11,6 +11,8 @@ import polars as pl
 from drumline.data.files.files import NOTED_FOOTERS, FileSource, SchemaOptions
 from drumline.data.files.listing import Filters, Listing, Survey, decode_pins, encode_pins
 from drumline.data.files.partition_choice import Window
+from drumline.data.lake.delta import DeltaTable
+from drumline.data.lake.delta_reads import SeenTable
 from drumline.data.lake.format import TableFile, TableFormat
 from drumline.data.lake.pruning import may_pass
 from drumline.data.lake.snapshot import Snapshot, Table
@@ -85,6 +87,18 @@ class TableListing(Listing):
         narrowed = copy.copy(self)
         narrowed._predicate = predicate
         return narrowed
+
+    def note_query(self, filters: Filters) -> None:
+        if isinstance(table := self.table, DeltaTable):
+            keys = self.snapshot.entries[0].partition.keys() if self.snapshot.entries else ()
+            window = Window.of(keys, self.snapshot.schema, filters()) if keys else None
+            SeenTable(table.location, table.storage_options).read(table.id, self.newest_seen, window)
+
+    @property
+    def newest_seen(self) -> int:
+        """Of a Delta table. Whoever states an old version has chosen it over that one."""
+        newest = getattr(self.table, "newest", None) if self.is_stated else None
+        return int(self.state) if newest is None else newest
 
     def latest_files(self, filters: Filters) -> list[File]:
         """One of each `write_delta`. No other writer's files have our notes."""

@@ -3,6 +3,9 @@
 import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cache, partial
+
+import polars as pl
 
 from drumline.data.files.files import FileSource
 from drumline.data.files.partition_choice import Window
@@ -41,8 +44,16 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
         pins = [
             each.pin(windows.get(each)) if isinstance(each, FileSource) else each.pin() for each in sources
         ]
+        reads = cache(partial(reads_of, plan))
+        for each in sources:
+            if isinstance(each, FileSource):
+                each.listing.note_query(partial(_filters_of, each, reads))
     by_source = dict(zip(sources, pins, strict=True))
     return Pinned(plan, by_source, fingerprint(plan, list(pins)), originals.get(plan, weakref.ref(plan)))
+
+
+def _filters_of(source: Source, reads: Callable[[], list[Read]]) -> list[pl.Expr | None]:
+    return [each.predicate for each in reads() if each.source is source] or [None]
 
 
 def reads_of(plan: Plan) -> list[Read]:

@@ -48,15 +48,18 @@ def in_slices(rows: pl.DataFrame, keys: Sequence[str], expression: pl.Expr) -> p
     most = sizes.BLOCK_BYTES // (int(operands.estimated_size()) // rows.height + _WORKING_BYTES) + 1
     if (ends := np.cumsum(lengths))[-1] <= most:
         return collect(rows.lazy().select(over(expression, keys))).to_series()
-    of_no_rows = function.rolling(_WINDOW, period="1i", closed="none")
-    parts = [collect(operands.head(1).lazy().with_row_index(_WINDOW).select(of_no_rows)).to_series()]
+    parts, is_filled = [], lengths > 0
+    if has_empty := not is_filled.all():  # A function such as `get(0)` fails on an empty window.
+        of_no_rows = function.rolling(_WINDOW, period="1i", closed="none")
+        parts.append(collect(operands.head(1).lazy().with_row_index(_WINDOW).select(of_no_rows)).to_series())
     for some in np.split(
         filled := np.flatnonzero(lengths), np.flatnonzero(np.diff(ends[filled] // most)) + 1
     ):
         places = np.repeat(starts[some] - np.cumsum(own := lengths[some]) + own, own) + np.arange(own.sum())
         copies = operands[places].with_columns(pl.Series(_WINDOW, np.repeat(some, own)).set_sorted())
         parts.append(collect(copies.lazy().group_by(_WINDOW, maintain_order=True).agg(function))[name])
-    return pl.concat(parts, rechunk=True).gather(np.cumsum(lengths > 0) * (lengths > 0))
+    values = pl.concat(parts, rechunk=True)
+    return values.gather(np.cumsum(is_filled) * is_filled) if has_empty else values
 
 
 def _window_of(expression: pl.Expr) -> Tree:

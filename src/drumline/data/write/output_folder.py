@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from itertools import product
 from typing import Any
 
 import polars as pl
@@ -14,9 +15,10 @@ from drumline.data.files.hive import partition_of, partition_schema, same_partit
 from drumline.data.files.lost_partitions import Loss, table_of
 from drumline.data.files.named_partitions import NamedPartitions, example_of
 from drumline.data.files.receipts import KEPT_RECEIPTS, Receipt, is_within, receipt_at
+from drumline.data.files.seen_files import seen_of, unseen_change
 from drumline.data.files.slips import SLIP, Slip, slip_at, slips_for
 from drumline.data.files.written_names import STAGING, STOPPED, WriteId, marked_by, written_by
-from drumline.data.seen import Seen, advice, parquet_table
+from drumline.data.seen import advice
 from drumline.data.write.destination import Destination, Entry
 from drumline.data.write.staging import (
     CLOSING,
@@ -111,27 +113,26 @@ class Folder:
         self.before = [entry for entry in self.before if os.path.dirname(entry.path) not in own]
         self.before += [entry for entry in first if os.path.dirname(entry.path) in own]
 
-    @property
-    def seen(self) -> Seen:
-        return parquet_table(table_of(self.url))
-
     def note_own(self, tag: str) -> None:
-        if self.seen.reads():
-            self.seen.wrote(tag)
+        if (seen := seen_of(table := table_of(self.url))).versions():
+            own, names = self.url[len(table) + 1 :], self.named.names.values() if self.named else ()
+            seen.wrote(tag, ["/".join((own, *each)) for each in product(*names)])
 
     def check_has_seen(self, is_stored: bool) -> None:
-        """Refuses to undo what another job has committed through the table's folder since this one's read."""
-        if not (reads := self.seen.reads()):
-            return
-        read, own, table = min(reads), self.seen.own(), table_of(self.path)
-        later = {e.write for e in self.receipts if e.folder == table and e.number > read.version}
-        if (unseen := {each for each in later if each.tag not in own}) and (self.named or self.path != table):
-            unseen &= {written_by(entry.path) for entry in self.replaced(True)}
-        if unseen:
-            self.seen.refused()
+        """Refuses to undo what another job has committed since this one read it."""
+        seen, table = seen_of(table_of(self.url)), table_of(self.path)
+
+        def replaced(folders: set[str]) -> Iterator[str]:
+            whole = (f"{table}/{each}".rstrip("/") for each in folders)
+            return (
+                e[len(table) + 1 :] for e in self.within_named(f for f in whole if is_within(f, self.path))
+            )
+
+        if found := unseen_change(seen, (entry.path[len(table) + 1 :] for entry in self.before), replaced):
+            seen.refused()
             raise Error(
-                f"write_parquet: {self.name} has changed since this job read it, and the write would undo "
-                f"that change. Nothing was written. {advice(read.step, is_stored)}"
+                f"write_parquet: {table_of(self.url)}/{found[0]} has changed since this job read it, and the "
+                f"write would undo that change. Nothing was written. {advice(found[1].step, is_stored)}"
             )
 
     def has_receipt(self) -> bool:

@@ -20,7 +20,7 @@ from drumline.data.logical.plan import Plan
 from drumline.data.materializing import new_prefix
 from drumline.data.operators.partitions import check_keys
 from drumline.data.planner.query import run_query
-from drumline.data.stored_plans import StoredPlan, listings_of, versions_of
+from drumline.data.stored_plans import StoredPlan, listings_of, reads_only_files, versions_of
 from drumline.data.write import publish
 from drumline.data.write.exits import delaying_exit
 from drumline.data.write.output_folder import Folder
@@ -224,8 +224,8 @@ def _is_undisputed(folder: Folder, replaced: str) -> bool:
 
 
 def _check_has_seen(pinned: Pinned, folder: Folder, target: Target, is_stored: bool) -> None:
-    """A plan that reads the old files itself is judged by `_unread`."""
-    if target.overwrite and not _sources_in(pinned, folder):
+    """A plan that reads the old files itself, and no rows but those of files, is judged by `_unread`."""
+    if target.overwrite and not (reads_only_files(pinned.plan) and _sources_in(pinned, folder)):
         with folder.naming_errors():
             folder.check_has_seen(is_stored)
 

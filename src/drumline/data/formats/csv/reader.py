@@ -1,6 +1,7 @@
 """Reads CSV: finds each file's header, checks the records' structure, and has Polars parse the values."""
 
 import logging
+import math
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -33,6 +34,7 @@ from drumline.data.formats.drift import folded, spelled_as
 from drumline.data.formats.interface import ReadRequest
 from drumline.data.formats.numbers import is_text, may_be_rounded, unnamed
 from drumline.data.formats.text import (
+    SAMPLE_BYTES,
     SMALL_FILE_BYTES,
     TRUSTED_ROWS,
     Chunk,
@@ -279,9 +281,11 @@ class CsvFormat:
                 raise RecordError(offset, advice.on_other_columns(names, request.schema, syntax) or complaint)
             boundary = partial(syntax.boundary, text, text.offset, width=width)
             stop = text.enter(portion, None if syntax.comment else boundary)
-            chunks = text.chunks(syntax, stop)
-            chunks = chunks if self.keeps_totals else csv_totals.checked(chunks, text, syntax, stop)
-            for start, data in chunks:
+            near_end = (
+                not self.keeps_totals and (stop or math.inf) > portion.file.size - csv_totals.TAIL_BYTES
+            )
+            tail = b""
+            for start, data in text.chunks(syntax, stop):
                 if (end := syntax.last_end(data)) < len(data):
                     raise RecordError(start + end, syntax.unending())
                 if (
@@ -292,6 +296,24 @@ class CsvFormat:
                 ):
                     raise RecordError(start + len(data) - 1, advice.NO_LINE_END)
                 yield Chunk(portion.file, start, data, origin)
+                if near_end:
+                    tail = (tail + data[-csv_totals.TAIL_BYTES :])[-csv_totals.TAIL_BYTES :]
+        if tail and csv_totals.may_be_in(tail, syntax):
+            self._check_totals(portion.file, request)
+
+    def _check_totals(self, file: File, request: ReadRequest) -> None:
+        """Reads the whole file again, so that neither a sample nor a cut decides."""
+
+        def texts() -> Iterator[tuple[pl.DataFrame, Any]]:
+            with suppress(RecordError):  # The read reports it.
+                for start, data in text.chunks(layout.syntax, None, SAMPLE_BYTES):
+                    if (rows := self._sample_rows(data, layout)).data:
+                        yield self._texts(rows, layout, layout.names), start + rows.starts
+
+        with self.decoder.open(request.storage, file) as text:
+            layout = self._layout(text, request.schema)[1]
+            if found := csv_totals.found_in(texts(), layout.notation):
+                raise found
 
     def _parse(self, data: bytes, layout: Layout, request: ReadRequest, notes: set[str]) -> pl.DataFrame:
         names, syntax = layout.names, layout.syntax

@@ -1,59 +1,47 @@
-"""Refuses a file whose last row is labelled as a total. It would double each sum, or be a firm's name."""
+"""Finds a row near a file's end that is labelled as a total and, unlike a firm's, holds a column's sum."""
 
+import math
 import re
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
-from drumline.data.formats.csv.layout import cells
+import polars as pl
+
+from drumline.data.formats.csv.notation import Notation
 from drumline.data.formats.csv.syntax import CsvSyntax
-from drumline.data.formats.text import RecordError, Text
-from drumline.places.storage import BUFFER_BYTES
+from drumline.data.formats.csv.values import parse
+from drumline.data.formats.text import RecordError
 
-_LABEL = re.compile(r"(?i)(grand )?(totals?|sum):?")
-Chunks = Iterator[tuple[int, bytes]]
-
-
-def checked(chunks: Chunks, text: Text, syntax: CsvSyntax, stop: int | None) -> Chunks:
-    """Holds back a chunk that ends with such a row, until another row shows that it is not the last."""
-    held: list[tuple[int, bytes]] = []
-    offset, label = 0, ""
-    for start, data in chunks:
-        if last := _last_line(data, syntax):
-            yield from held
-            held, offset, label = [], start + last[0], _label_of(last[1], syntax)
-        if label:
-            held.append((start, data))
-        else:
-            yield start, data
-    if label and not _has_rows_from(stop, text, syntax):
-        raise RecordError(
-            offset,
-            f"{label!r} begins the last row, which may hold the sums of the others. Leave it out with "
-            f"comment_prefix={label!r}. To keep it, pass total_rows='keep'.",
-        )
-    yield from held
+TAIL_BYTES = 64 << 10
+_LABEL = r"(?i)(grand )?(totals?|sum):?"
+_LAST_LINES, _ROWS_BELOW = 30, 5  # Notes may follow it, and have several lines.
 
 
-def _has_rows_from(stop: int | None, text: Text, syntax: CsvSyntax) -> bool:
-    if stop is None:
-        return False
-    text.read_at(stop, 0)
-    text.seek(stop)
-    return any(_last_line(data, syntax) for _, data in text.chunks(syntax, None, BUFFER_BYTES))
+def may_be_in(tail: bytes, syntax: CsvSyntax) -> bool:
+    blank = b" \t\r\x1a" + syntax.separator + (syntax.quote or b"")
+    lines = tail.rstrip(blank + syntax.eol).rsplit(syntax.eol, _LAST_LINES)[-_LAST_LINES:]
+    return any(re.match(_LABEL.encode(), line.lstrip(blank)) for line in lines)
 
 
-def _last_line(data: bytes, syntax: CsvSyntax) -> tuple[int, bytes] | None:
-    """With its offset. Comments and empty rows do not count."""
-    end, blank = len(data), b" \t\r\x1a" + syntax.eol + syntax.separator + (syntax.quote or b"")
-    while end:
-        line = data[(start := data.rfind(syntax.eol, 0, end - 1) + 1) : end]
-        ends_text = syntax.quote and line.count(syntax.quote) % 2
-        if (line.strip(blank) or ends_text) and not line.startswith(syntax.comment or ()):
-            return start, b"" if ends_text else line
-        end = start
-    return None
-
-
-def _label_of(line: bytes, syntax: CsvSyntax) -> str:
-    """Of a row that has a number after it."""
-    label, *others = list(filter(None, cells(line, syntax))) or [""]
-    return label if _LABEL.fullmatch(label) and re.search(r"\d", "".join(others)) else ""
+def found_in(chunks: Iterable[tuple[pl.DataFrame, Sequence[int]]], notation: Notation) -> RecordError | None:
+    """In all of a file's rows, as texts and with their offsets. Only the first with such a label counts."""
+    sums, found, below = Counter[str](), None, 0
+    for texts, starts in chunks:
+        if found is None:
+            labels = texts.select(pl.coalesce(pl.all().str.strip_chars().replace("", None))).to_series()
+            at = next(iter(labels.str.contains(f"^{_LABEL}$").arg_true()), None)
+            numbers = {column.name: parse(column, pl.Float64, notation)[0] for column in texts}
+            sums.update({name: each[:at].sum() for name, each in numbers.items()})
+            if at is None:
+                continue
+            own = ((name, each[at]) for name, each in numbers.items())
+            if not (summed := [name for name, e in own if e and math.isclose(sums[name], e, rel_tol=1e-3)]):
+                return None
+            cause = (
+                f"{labels[at]!r} begins a row that holds the sum of {summed[0]!r}. Leave it out with "
+                f"comment_prefix={labels[at]!r}. To keep it, pass total_rows='keep'."
+            )
+            found, below = RecordError(int(starts[at]), cause), -at - 1
+        if (below := below + texts.height) > _ROWS_BELOW:
+            return None
+    return found

@@ -1,0 +1,81 @@
+"""No `write_parquet` undoes what another job has committed since this one read the table."""
+
+import contextlib
+
+import polars as pl
+import pytest
+
+import drumline as dl
+
+pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
+
+ROWS = "dl.from_polars(pl.DataFrame(dict(id=[100], day=[{day}])))"
+RIVALS = {
+    "names it": ROWS + ".write_parquet('{table}', partitions=dict(day=[{day}]))",
+    "writes its folder": ROWS + ".write_parquet('{table}/day={day}', overwrite=True)",
+    "drops it": "dl.drop_partitions('{table}', dict(day=[{day}]))",
+    "is a library": "pl.select(id=pl.lit(100, pl.Int64)).write_parquet('{table}/day={day}/a.parquet')",
+}
+
+
+@pytest.fixture
+def table(tmp_path):
+    dl.from_polars(pl.DataFrame({"id": [1, 2], "day": [1, 2]})).write_parquet(
+        tmp_path / "t.parquet", partition_by="day"
+    )
+    return tmp_path / "t.parquet"
+
+
+@pytest.fixture
+def rival(connected, table):
+    head = "import drumline as dl, polars as pl\n"
+    return lambda day, how="names it": connected.run(head + RIVALS[how].format(table=table, day=day))
+
+
+def put(rows, table, day=None):
+    rows = dl.from_polars(rows) if isinstance(rows, pl.DataFrame) else rows
+    rows = rows.filter(day=day) if day else rows
+    rows.write_parquet(table, partition_by="day", overwrite=True, partitions=day and {"day": [day]})
+
+
+def refusal():
+    return pytest.raises(dl.Error, match="would undo that change")
+
+
+@pytest.mark.parametrize("how", RIVALS)
+def test_collected_rows_undo_no_change_to_their_partition(table, rival, how):
+    old = dl.read_parquet(table).collect()
+    rival(2, how)
+    for _ in range(2):
+        put(old, table, 1)
+        dl.read_parquet(table).count()  # That is no new beginning for another day.
+    for day in 2, None:
+        with refusal():
+            put(old, table, day)
+    put(dl.read_parquet(table).collect(), table)
+
+
+@pytest.mark.parametrize("below", ["", "/day=3"])
+def test_nor_do_rows_that_rest_on_a_day_having_none(table, rival, below):
+    with contextlib.suppress(dl.InputError):
+        assert not dl.read_parquet(f"{table}{below}").filter(day=3).count()
+    rival(3)
+    with refusal():
+        put(pl.DataFrame({"id": [3], "day": [3]}), table, 3)
+
+
+@pytest.mark.parametrize("source", ["{}/**/*.parquet", "{}/day=2"])
+def test_nor_do_they_beside_a_new_read(table, rival, source):
+    old = dl.read_parquet(source.format(table), hive_partitioning=True).filter(day=2).collect()
+    rival(2)
+    with refusal():
+        put(dl.concat([dl.read_parquet(table).filter(day=1), dl.from_polars(old)]), table)
+
+
+def test_a_read_that_no_written_row_rests_on_refuses_nothing(table, rival):
+    dl.read_parquet(table).filter(day=1).count()
+    rival(2)
+    put(dl.read_parquet(table).filter(day=2).collect(), table, 2)
+    rival(1)
+    put(dl.read_parquet(table).unique(), table)
+    assert dl.read_parquet(table).collect()["id"].to_list() == [100, 100]
