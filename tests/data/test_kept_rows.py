@@ -183,3 +183,9 @@ def test_any_call_that_gives_rows_counts_as_a_read(connected, way):
         dl.get(replace.remote())
     assert dl.kept(way).count() == 7
     assert dl.get(replace.remote()) == len(rows)
+
+
+def test_rows_that_were_kept_and_never_queried_are_no_read(connected):
+    dl.range(3).keep("latest", days=1)
+    connected.run("import drumline as dl; dl.range(7).keep('latest', days=1, exists='replace')")
+    assert dl.range(4).keep("latest", days=1, exists="replace").count() == 4

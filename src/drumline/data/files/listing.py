@@ -278,9 +278,6 @@ class Listing:
         if isinstance(self.storage, LocalStorage):
             check_names(partial(self.files, window), decode_pins(pinned), self.storage.is_programs)
 
-    def note_query(self, filters: Filters) -> None:
-        """Among what the job has seen. A folder's `pin` has done that."""
-
     def scanned_for(self, predicate: pl.Expr | None) -> "Listing":
         """Without files that are known to have no row for the filter. Only a table's log can know."""
         return self

@@ -7,14 +7,14 @@ from functools import partial
 from numbers import Real
 from typing import Any, get_args
 
-from drumline.data.kept.source import KeptSource
+from drumline.data.kept.source import KeptSource, seen_of
 from drumline.data.kept.writing import write
 from drumline.data.logical.pinning import pin
 from drumline.data.logical.plan import Plan, Scan
 from drumline.data.logical.regrouping import pending_groupings
 from drumline.data.materializing import new_prefix
 from drumline.data.planner.query import run_query
-from drumline.data.seen import Seen, advice
+from drumline.data.seen import advice
 from drumline.data.stored_plans import StoredPlan, all_sources, versions_of
 from drumline.errors import InputError, PlanError
 from drumline.protocol.kept_messages import (
@@ -40,8 +40,6 @@ from drumline.runtime.variables.api import refuse_in_a_workers_import
 
 MAX_NAME_LENGTH, MAX_DAYS = 200, 36_500
 
-_seen = partial(Seen, "kept")
-
 
 def kept(name: str) -> Plan:
     _check_name("kept", name)
@@ -54,8 +52,9 @@ def kept(name: str) -> Plan:
     try:
         artifact = _ask(OpenKept(session.caller, name))
     except InputError:
-        _seen(name).read(None)  # That there are none is also something to build on.
+        seen_of(name).read(None)  # That there are none is also something to build on.
         raise
+    seen_of(name).read(artifact.owner)
     return _rows(name, artifact)
 
 
@@ -119,7 +118,7 @@ def _order(plan: Plan, name: str, days: float, exists: Exists) -> KeepOrder:
     if not named or exists == "reuse":
         return order()
     read = {e.artifact.owner for e in all_sources(plan) if isinstance(e, KeptSource) and e.name == name}
-    now, seen = named[0], _seen(name)
+    now, seen = named[0], seen_of(name)
     if exists == "error":
         raise InputError(refusal(order(), now.job))
     is_own = now.job == current_session().caller.job or now.version in seen.own()
@@ -139,7 +138,7 @@ def _check_folder(name: str, will_keep: bool, session: Session | None = None) ->
 
 
 def _keep(order: KeepOrder, plan_and_prefix: Callable[[], tuple[Plan, str]]) -> Artifact:
-    session, seen = current_session(), _seen(order.name)
+    session, seen = current_session(), seen_of(order.name)
     try:
         if not (artifact := _ask(KeepRows(session.caller, order))):
             plan, prefix = plan_and_prefix()
@@ -158,7 +157,6 @@ def _fields(order: KeepOrder) -> dict[str, Any]:
 
 
 def _rows(name: str, artifact: Artifact) -> Plan:
-    _seen(name).read(artifact.owner)
     return Scan((), KeptSource(name, artifact))
 
 

@@ -12,6 +12,7 @@ import polars as pl
 from drumline.data.kept.format import Contents, decode_block, decode_contents
 from drumline.data.operators import codec
 from drumline.data.planner import sizes
+from drumline.data.seen import Seen
 from drumline.data.sources.source import PLAIN_SCAN, ScanOptions, Split, Tally, narrow
 from drumline.errors import DataLostError, ResumeError
 from drumline.protocol.control_messages import NODE_RETURN_S, SavedCheckpoint
@@ -27,6 +28,10 @@ from drumline.storage.artifact_client import read_part_blocking
 RETRY_S = 0.5
 
 _holders: dict[Artifact, list[NodeInfo]] = {}  # As this process last knew them, with those that failed last.
+
+
+def seen_of(name: str) -> Seen:
+    return Seen("kept", name)
 
 
 class KeptSource:
@@ -47,6 +52,9 @@ class KeptSource:
 
     def pin(self) -> bytes:
         return f"kept 1 {self._digest}".encode()
+
+    def note_query(self, filters: object) -> None:
+        seen_of(self.name).read(self.artifact.owner)
 
     def splits(self, pinned: bytes, target_bytes: int) -> list[Split]:
         if pinned != self.pin():

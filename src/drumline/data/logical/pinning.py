@@ -46,8 +46,8 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
         ]
         reads = cache(partial(reads_of, plan))
         for each in sources:
-            if isinstance(each, FileSource):
-                each.listing.note_query(partial(_filters_of, each, reads))
+            if note := getattr(each.listing if isinstance(each, FileSource) else each, "note_query", None):
+                note(partial(_filters_of, each, reads))  # A folder's `pin` has noted what the job saw.
     by_source = dict(zip(sources, pins, strict=True))
     return Pinned(plan, by_source, fingerprint(plan, list(pins)), originals.get(plan, weakref.ref(plan)))
 
