@@ -1,6 +1,7 @@
 """A write to a Delta table is made exactly once, wherever its process is killed or paused."""
 
 import os
+import re
 import shutil
 import signal
 import textwrap
@@ -216,3 +217,20 @@ def test_rows_that_an_earlier_step_has_read_undo_no_later_commit(night):
     for redone in (), ("--redo", "mend"):
         assert night.submit(*redone) == 1 and "--redo look" in night.output and night.ids() == [0, 5]
     assert night.submit("--redo", "look", "--redo", "mend") == 0 and night.ids() == [10, 15]
+
+
+def test_a_kept_steps_read_outlasts_a_redone_program(night):
+    night.write("""
+    table = dl.read_delta(TABLE)
+    table.count()
+    dl.step(lambda: table.collect(), name="look", repeatable=True)
+
+    @dl.step(repeatable=True)
+    def mend(look):
+        assert not first_time("rival") or rival(5)()
+        return add(dl.from_polars(look + 10), "overwrite")
+    """)
+    assert night.submit() == 1
+    if night.submit("--redo", "program") == 75:
+        night.submit("--redo", "program", "--accept", re.search(r"--accept (\w+)", night.output)[1])
+    assert "--redo look" in night.output and night.ids() == [0, 5]

@@ -44,7 +44,7 @@ class Seen(NamedTuple):
     def _note(self, deed: str, version: object, folders: Collection[str], window: bytes = b"") -> None:
         value = deed, version, tuple(sorted(folders)) if len(folders) <= _MOST_FOLDERS else WHOLE, window
         for fact in reversed(facts.find(self.kind, self.key)) if deed == _READ else ():
-            if fact.value == value:
+            if fact.value == value and fact.step != "program":  # That may be redone without its steps.
                 return
             if fact.value[0] != _READ:
                 break
