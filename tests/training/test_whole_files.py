@@ -230,6 +230,22 @@ def test_a_file_that_was_replaced_is_not_written_through():
     assert (saved := dl.load_checkpoint("replaced").folder)["best.npy"] == saved["last.npy"]
 
 
+def test_no_new_file_can_get_the_number_of_one_with_an_origin():
+    def fit(gang):
+        (gang.folder / "closed").touch()
+        held = open(gang.folder / "held", "w")  # noqa: SIM115
+        for _ in gang.epochs(1):
+            held.close()
+            (gang.folder / "held").unlink()
+            folder = gang.adapter.tracker.folder
+            return [
+                (name, os.fstat(folder._pins[inode]).st_ino == inode)
+                for inode, (_, name) in folder._origins.items()
+            ]
+
+    assert train(fit, "pinned") == [("held", True)]
+
+
 def test_a_resolved_path_of_set_up_stays_the_processs_own():
     def fit(gang):
         log = gang.folder.resolve() / "log"

@@ -15,7 +15,7 @@ import numpy as np
 from drumline.errors import GangFailedError
 from drumline.runtime.context import current_worker
 from drumline.training.member.files.judge import FOLDER_NAME
-from drumline.training.member.files.open_files import Buffers, OpenFile
+from drumline.training.member.files.open_files import Buffers, OpenFile, open_files
 
 # Variables keep paths in it, so its path must be the same in every process, even in two on one host.
 _DESCRIPTOR = 1000
@@ -25,7 +25,7 @@ _TICK_S, _MOST_TICKS, _MOST_LINKS = 0.001, 12, 40
 # By name, oldest first: the mode, the time of change, a file's bytes or a link's text, and then the position
 # of each of its writers.
 Contents = dict[str, tuple[Any, ...]]
-# By name, which file it is: the loop at whose beginning it was there, if any, and its first name then.
+# By name, which file it is: the loop at whose beginning it was open, if any, and its first name then.
 Origins = dict[str, tuple[str, str]]
 
 
@@ -37,6 +37,7 @@ class GangFolder:
         self._real: Path | None = None
         self.buffers = Buffers()
         self._origins: dict[int, tuple[str, str]] = {}  # By inode.
+        self._pins: dict[int, int] = {}  # A descriptor for each, so that no other file gets its number.
 
     @property
     def path(self) -> Path:
@@ -55,11 +56,18 @@ class GangFolder:
         return f"{_PATH}{rest}" if name else path
 
     def note_origins(self, loop: str) -> None:
-        """Call where a loop begins. The code above it runs again, and may open, map or link these files."""
-        earlier = {inode: each for inode, each in self._origins.items() if each[0] != loop}
-        self._origins = {
-            found.st_ino: (loop, name) for name, found in reversed(self._files().items())
-        } | earlier
+        """Call where a loop begins. The code above it runs again, and opens or maps these files again."""
+        for inode in [inode for inode, each in self._origins.items() if each[0] == loop]:
+            del self._origins[inode]
+            os.close(self._pins.pop(inode))
+        if not self._real:
+            return
+        maps = Path("/proc/self/maps").read_text(errors="replace").splitlines()
+        held = {int(line.split()[4]) for line in maps if self._holds(line)}
+        held |= {each.inode for each in open_files() if self._holds(each.path)}
+        for name, found in self._files().items():
+            if (inode := found.st_ino) in held and inode not in self._origins:
+                self._origins[inode], self._pins[inode] = (loop, name), os.open(_PATH / name, os.O_PATH)
 
     def capture(self) -> tuple[Contents, Origins]:
         if not self._real:
