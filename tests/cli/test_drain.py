@@ -193,3 +193,35 @@ def test_rows_outlast_two_drains_in_a_row_whose_nodes_stop_together(make_cluster
     c.kill("n0", "n1")
     (c.work / "go").touch()
     assert run.wait().stdout == "ready\n1 60000\n"
+
+
+IDLE_ROWS = """
+    import os, pathlib, time
+    import drumline as dl
+
+    @dl.step(repeatable=True)
+    def rows():
+        return dl.later(dl.range(200_000).materialize)
+
+    @dl.step(repeatable=True)
+    def other():
+        pathlib.Path("began").touch()
+        while not os.path.exists("go"):
+            time.sleep(0.1)
+
+    @dl.step(repeatable=True)
+    def use(rows):
+        rows.count()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process owns them between two uses")
+def test_a_drain_copies_the_rows_that_an_earlier_step_materialized(make_cluster):
+    def stored():
+        return {each["id"]: each["store_bytes"] for each in c.status()["nodes"] if each["store_bytes"]}
+
+    (c := make_cluster(nodes=3)).start_cli("submit", c.write(IDLE_ROWS))
+    wait_for((c.work / "began").exists, "the second step")
+    node = max(before := wait_for(stored, "the rows"), key=before.get)
+    c.cli("drain", node, "--timeout=60")
+    assert sum(size for id, size in stored().items() if id != node) >= sum(before.values())

@@ -6,6 +6,7 @@ import pytest
 import drumline as dl
 from drumline.protocol.health_messages import NodeIsFull
 from drumline.runtime.session.connecting import current_session
+from drumline.runtime.tasks import value_copies
 from tests.support.waiting import wait_for
 
 LARGE = 100_000
@@ -62,3 +63,13 @@ def test_a_full_node_gives_up_its_copies(make_cluster, monkeypatch):
         session.run(fill(session, second.node))
         cluster.wait_for_status(lambda status: sum(bool(e["store_bytes"]) for e in status["nodes"]) == 1)
         assert dl.get(ref).sum() == LARGE
+
+
+@pytest.mark.xfail(strict=True, raises=dl.DataLostError, reason="the copy is made in the background")
+def test_a_value_outlasts_a_machine_that_is_lost_at_once(make_cluster, monkeypatch):
+    monkeypatch.setattr(value_copies, "LOOK_S", 600)
+    monkeypatch.setenv("DRUMLINE_DIR", str((cluster := make_cluster(nodes=2, slots=1, zones=2)).dir))
+    with dl.connect():
+        ref, references = dl.put(np.ones(LARGE)), current_session().manager.references
+        cluster.wipe(*wait_for(lambda: [node for node in ("n0", "n1") if references.stored_on(node)]))
+        assert dl.get(ref, timeout=60).sum() == LARGE

@@ -35,3 +35,9 @@ def test_a_repair_makes_room_out_of_the_maps_that_it_reads(seed):
         night.disks[node] -= night.free(node)
     night.lose_a_node()
     assert sum(name == "scan" for name, _ in night.runs) <= 1.5 * len(night.scan.needs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all maps are stored until half have been read")
+def test_a_shuffle_needs_room_for_little_more_than_its_rows():
+    (night := TightNight(12, ROW_BYTES * 1.2, seed=0)).make_rows()
+    assert len(night.runs) == sum(len(stage.needs) for stage in night.bytes)

@@ -76,7 +76,7 @@ class Results:
                 key
             ].parcels
             blocks = [[parcel] for parcel in parcels] if keep_frames else [parcels]
-            return [codec.aligned(coder.decode(block)) for block in blocks]
+            return [coder.decode(block, is_aligned=True) for block in blocks]
 
         while True:
             await self._query.until(lambda: task not in self._stage.missing)

@@ -43,10 +43,20 @@ def test_every_kind_of_column_is_aligned_wherever_its_parcel_lay(by, skipped):
     others = {"kind": kinds, "text": "a", "money": Decimal("1.5"), "nulls": [1, None] * (ROWS // 2)}
     frame = pl.DataFrame(numeric | others).with_columns(empty=pl.lit([], pl.List(pl.Int8)))
     coder = codec.codec_for(frame)
-    read = coder.decode([shifted(coder.batch(coder.portable(frame)).serialize(), by)])[skipped:]
+    parcel = shifted(coder.batch(coder.portable(frame)).serialize(), by)
+    read = coder.decode([parcel])[skipped:]
+    assert codec.aligned(decoded := coder.decode([parcel], is_aligned=True)) is decoded
     assert_frame_equal(given := codec.aligned(read), frame[skipped:])
     assert [numbers_of(given[name]).ctypes.data % 64 for name in numeric] == [0] * len(numeric)
     assert codec.aligned(given) is given
+
+
+@pytest.mark.parametrize("is_stacked", [False, True])
+@pytest.mark.parametrize("count", [1, 2, 40])
+def test_any_number_of_parcels_is_decoded_aligned(count, is_stacked):
+    coder = codec.codec_for(frame := pl.DataFrame({"a": VALUES[:3], "b": VALUES[:3]}), is_stacked)
+    decoded = coder.decode([shifted(coder.batch(frame).serialize(), 8)] * count, is_aligned=True)
+    assert codec.aligned(decoded) is decoded
 
 
 @pytest.mark.parametrize("by", [0, 8, 16])

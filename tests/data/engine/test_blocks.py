@@ -40,7 +40,9 @@ def test_even_partitions_have_the_same_rows_in_any_order_of_tasks(heights):
         return {key: parcels[key] for key in keys}
 
     for order in itertools.permutations(range(5)):
-        context = SimpleNamespace(cache={}, read=read, task=SimpleNamespace(holders=defaultdict(str)))
+        context = SimpleNamespace(
+            cache={}, has_function=False, read=read, task=SimpleNamespace(holders=defaultdict(str))
+        )
         for at in order:
             rows = pl.concat(branch.reader(context, branch.inputs[at].value))
             assert rows["id"].to_list() == list(range(4 * at, 4 * at + 4)), order

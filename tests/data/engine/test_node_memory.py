@@ -73,3 +73,17 @@ def test_a_rolling_correlation_keeps_to_the_bound(one_slot):
     rows = dl.range(40_000).with_columns(a=pl.col("id") % 13 / 1, b=pl.col("id") % 7 / 1)
     found = check_bound(one_slot, rows.rolling("id", period="720i").agg(pl.corr("a", "b")).collect)
     assert found["a"].tail(1000).abs().max() < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its size is estimated from 64 rows")
+def test_an_expression_with_a_few_huge_results_keeps_to_the_bound():
+    length = pl.when(pl.col("id") % 1000 == 501).then(4_000_000).otherwise(1)
+    rows = dl.range(10_000, blocks=1).select(items=pl.int_ranges(length))
+    seen = rows.map_batches(lambda frame: pl.select(mb=own_nodes_mb()))
+    assert seen.collect()["mb"].max() <= BOUND_MB
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the aggregate holds all of the key's values")
+def test_an_aggregate_that_makes_a_list_of_a_hot_key_keeps_to_the_bound(one_slot):
+    rows = dl.range(40_000_000).group_by(key=pl.col("id") // 2**40)
+    check_bound(one_slot, rows.agg(pl.col("id").hash().reverse().diff().top_k(3)).collect)

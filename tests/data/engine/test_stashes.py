@@ -202,3 +202,8 @@ def test_reserves_spare_a_night_its_rounds_of_maps():
     with without_reserves():
         before = seconds()
     assert seconds() < 0.8 * before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="losses undo most maps")
+def test_a_shuffle_of_long_maps_gets_on_though_a_machine_goes_every_five_seconds():
+    assert Night(Shape(24, 1, 0.5, 96, 15.0, 48, 0.3, shares=2), 0, every_s=5).run(300)  # Clean, it takes 68.

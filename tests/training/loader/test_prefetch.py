@@ -1,5 +1,7 @@
 """What the loader asks the engine for."""
 
+import pytest
+
 from drumline.data.stored_block import Block
 from drumline.training.loader.plan import Rules
 from drumline.training.loader.prefetch import MOST_BEFORE_START, MOST_DEMANDED, EpochRow, PrefetchPolicy
@@ -39,3 +41,10 @@ def test_no_block_is_released_that_a_rank_has_been_told_of_for_the_next_epoch():
     policy.told(EpochRow(1, 0))
     policy.reached(0, EpochRow(0, 64_000), epochs=2)
     assert set(policy.orders(1)[1]) == set(policy.plan(1).order[8:])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a wide window mixes them")
+def test_a_later_epoch_of_materialized_blocks_asks_for_no_more_at_once_than_the_first():
+    policy = planned(Rules(1, 0, True))
+    policy.reached(0, EpochRow(1, 0), epochs=2)
+    assert len(policy.orders(1)[0]) == 8

@@ -154,17 +154,17 @@ class ReadBlocks:
             parcels |= context.read(self.group, keys, 0, blocks)
         for ref in refs:
             if ref.rows is None:
-                yield from handed_over(self._decode(ref, parcels.pop(ref.key)))
+                yield from handed_over(self._decode(context, ref, parcels.pop(ref.key)))
                 continue
             if ref.key != last_key:
-                last = codec.merge(self._decode(ref, parcels.pop(ref.key)))
+                last = codec.merge(self._decode(context, ref, parcels.pop(ref.key)))
                 context.cache[self.group] = ref.key, last
             yield last.slice(*ref.rows)
 
-    def _decode(self, ref: BlockRef, parcels: list[memoryview]) -> list[pl.DataFrame]:
+    def _decode(self, context: Context, ref: BlockRef, parcels: list[memoryview]) -> list[pl.DataFrame]:
         coder = codec.codec_of(ref.part.schema)
         blocks = [[parcel] for parcel in parcels] if self.keep_frames else [parcels]
-        frames = map(coder.decode, blocks)
+        frames = (coder.decode(block, context.has_function) for block in blocks)
         return [frame if self.schema is None else codec.conform(frame, self.schema) for frame in frames]
 
 

@@ -25,6 +25,7 @@ _NO_WIDTH = "__drumline_array_of_no_width"
 TEXT_BYTES = 16  # That locate each text, which for short ones are nearly all.
 _WIDENING = pl.String, pl.Binary, pl.Boolean, pl.Categorical, pl.Enum
 plan_version = ContextVar("plan_version", default=9)  # Of the query whose task is running.
+_NEWEST = pl.CompatLevel.newest()  # Texts stay as they are.
 _FEW_PARCELS = 16  # Arrow reads up to this many as fast as `FlatParcels` does.
 
 
@@ -129,12 +130,14 @@ class Codec:
     def buffers(self, portable: pl.DataFrame) -> list[Any]:
         return in_parts(self.batch(portable))
 
-    def decode(self, parcels: Iterable[memoryview]) -> pl.DataFrame:
-        """One contiguous frame. A single parcel is read in place."""
+    def decode(self, parcels: Iterable[memoryview], is_aligned: bool = False) -> pl.DataFrame:
+        """One contiguous frame. A single parcel is read in place, unless it must be `aligned`."""
         if not (filled := list(filter(None, parcels))):
             return self.empty
-        batch = self.flat.read(filled) if len(filled) > _FEW_PARCELS and self.flat else None
-        return self.frame_of(self._read(filled) if batch is None else batch)
+        flat = self.flat.read(filled) if len(filled) > _FEW_PARCELS and self.flat else None
+        batch = self._read(filled) if flat is None else flat
+        is_in_place = len(filled) == 1 or flat is not None or self._stacking is not None
+        return self.frame_of(pa.concat_batches([batch]) if is_aligned and is_in_place else batch)
 
     def frame_of(self, batch: pa.RecordBatch) -> pl.DataFrame:
         return _cast(pl.DataFrame(batch), self._from_portable)
@@ -250,19 +253,25 @@ def detached(frame: pl.DataFrame) -> pl.DataFrame:
 
 def aligned(frame: pl.DataFrame) -> pl.DataFrame:
     """For a user's code: each column's numbers start on a multiple of `ALIGNMENT`, copied if need be."""
-    moved = {each.name: _realigned(each) for each in frame.iter_columns() if not _is_aligned(each)}
-    return pl.DataFrame({e.name: moved.get(e.name, e) for e in frame.iter_columns()}) if moved else frame
+    if frame.is_empty() or not (astray := [each for each in frame.iter_columns() if not _is_aligned(each)]):
+        return frame
+    coder = codec_for(moved := side_by_side(astray))
+    moved = coder.frame_of(pa.concat_batches([coder.batch(coder.portable(moved))]))
+    by_name = {each.name: copy for each, copy in zip(astray, moved.iter_columns(), strict=True)}
+    return pl.DataFrame({each.name: by_name.get(each.name, each) for each in frame.iter_columns()})
 
 
 def _is_aligned(column: pl.Series) -> bool:
-    leaves = [_portable(leaf) for leaf in leaves_of(column.dtype) if leaf != pl.Object]
-    if column.is_empty() or not any(leaf.is_numeric() or leaf.is_temporal() for leaf in leaves):
+    if (dtype := column.dtype).is_nested():
+        column = column.cast(map_leaves(dtype, _portable))
+    elif not (dtype.is_numeric() or dtype.is_temporal()) or isinstance(dtype, pl.Int128 | pl.UInt128):
         return True
-    portable = column.cast(map_leaves(column.dtype, _portable)) if column.dtype.is_nested() else column
-    return column.n_chunks() == 1 and _starts_aligned(portable.to_arrow(compat_level=pl.CompatLevel.newest()))
+    return column.n_chunks() == 1 and _starts_aligned(column.to_arrow(compat_level=_NEWEST))
 
 
 def _starts_aligned(array: pa.Array) -> bool:
+    if not len(array) or isinstance(array, pa.StringViewArray | pa.BinaryViewArray):
+        return True
     if array.offset or (pa.types.is_large_list(array.type) and array.offsets[0].as_py()):
         return False
     if pa.types.is_struct(array.type):
@@ -270,11 +279,6 @@ def _starts_aligned(array: pa.Array) -> bool:
     if pa.types.is_nested(array.type):
         return _starts_aligned(array.values)
     return all(values.address % ALIGNMENT == 0 for values in array.buffers()[1:2] if values)
-
-
-def _realigned(column: pl.Series) -> pl.Series:
-    coder = codec_for(frame := column.alias("values").to_frame())
-    return coder.frame_of(pa.concat_batches([coder.batch(coder.portable(frame))])).to_series()
 
 
 def common_schema(schemas: Iterable[pl.Schema], operator: str) -> pl.Schema:

@@ -233,9 +233,8 @@ class ReducerInput:
     def _decode(self, parcels: Parcels) -> pl.DataFrame:
         if not parcels:
             return pl.DataFrame(schema=self.schema)
-        frames = [codec.codec_of(schema).decode(run) for schema, run in parcels]
-        frame = codec.merge([codec.conform(frame, self.schema) for frame in frames])
-        return codec.aligned(frame) if self.context.has_function else frame
+        frames = [codec.codec_of(schema).decode(run, self.context.has_function) for schema, run in parcels]
+        return codec.merge([codec.conform(frame, self.schema) for frame in frames])
 
 
 @dataclass(frozen=True)
