@@ -6,6 +6,6 @@
 
 **Cause.** A key's claim named only the cluster's id, which the copy shares.
 
-**Fix.** It also has the epoch of the records in which the key was taken, which `confirm-records` raises. A job that was already running in the copied records keeps its epoch, so cancel it on one side.
+**Fix.** It also has the epoch of the records in which the key was taken, which `confirm-records` raises. A job that was already running in the copied records keeps its epoch. The side with the lower term then loses the key at its next write.
 
 **Test.** `test_a_copy_of_a_cluster_takes_a_key_as_any_other_would` in `tests/backup/test_rebuilt.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Adopted runs counted as use of the new cluster, so an old node was simply another cluster's.
 
-**Fix.** The records name the clusters whose runs were adopted. A node of one of those with a newer step raises a doubt, which only an operator ends.
+**Fix.** The records name the clusters whose runs were adopted. A node of one of those with a newer step raises a doubt, which only an operator ends. That holds only while the run is the newest of its name: at first, an old machine that booted days later stopped every night.
 
 **Test.** `test_a_node_of_the_old_cluster_with_a_newer_step_raises_a_doubt` in `tests/backup/test_rebuilt.py`.

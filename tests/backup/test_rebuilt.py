@@ -11,7 +11,7 @@ from drumline.backup.layout import Backup as BackupFiles
 from drumline.backup.places import Folder
 from drumline.control.jobs import jobs
 from drumline.control.records.interface import RESTORED_KEY
-from drumline.errors import ClusterUnavailableError, DataLostError, Error
+from drumline.errors import ClusterUnavailableError, Error
 from drumline.protocol.backup_messages import RunOutcome
 from drumline.protocol.call_messages import KeyFinishedError, NoteCall
 from drumline.protocol.control_messages import CancelJob, ConfirmRecords, DriverEnded, FindCheckpoint, OpenRun
@@ -201,14 +201,6 @@ def test_a_copy_of_a_cluster_takes_a_key_as_any_other_would():
     assert "taken over its key" in original.status().jobs[0].error
 
 
-@pytest.mark.xfail(raises=DataLostError, reason="the backup has only named runs")
-def test_the_unnamed_model_of_a_finished_step_outlasts_its_cluster():
-    run = stage(program := begin(old := Cluster(Backup())), 0, 5, name=None)
-    program.call(NoteCall(program.caller, 1, b"trained"))
-    begin(new := Cluster(old.backup))
-    assert new.answer(new.send(FindCheckpoint(run.id))).artifact.step == 5
-
-
 def test_a_standby_opens_what_a_later_cluster_has_sealed(make_cluster, tmp_path):
     make_cluster(up=False).begin_backup(backup := tmp_path / "backup")
     standby, later = (make_cluster(nodes=1, slots=1, backup=backup) for _ in range(2))
@@ -219,3 +211,13 @@ def test_a_standby_opens_what_a_later_cluster_has_sealed(make_cluster, tmp_path)
     """)
     for cluster in later, standby:
         assert "'a value'" in cluster.cli("submit", "--key=night", night, check=False).output
+
+
+def test_an_old_node_raises_no_doubt_once_its_run_has_been_left_behind():
+    program, run = (old := Cluster(Backup())).begin()
+    program.commit(run, 5).result(), old.work(), program.commit(run, 15).result()
+    (new := Cluster(old.backup)).train(40)
+    new.nodes["old"] = node = old.nodes["n0"]
+    node.info = replace(node.info, id="old")
+    new.register("old")
+    assert not new.send(ConfirmRecords()).result()

@@ -30,3 +30,12 @@ def test_an_empty_node_is_drained_between_a_jobs_short_steps():
     idle = next(id for id, node in bench.nodes.items() if not node.drivers)
     bench.send(Drain(idle, "asked")), bench.wait(4)
     assert bench.send(Drain(idle, "asked")).result() == []
+
+
+def test_they_are_if_a_live_node_has_not_run_on():
+    bench = Bench()
+    for id in "n2", "n3":
+        bench.send(Drain(id, "asked")), bench.wait(1), bench.kill(id)
+    bench.restart_controller(reporting=[]), bench.kill("n0")
+    bench.register("n0"), bench.register("n1"), bench.wait(5)
+    assert not bench.submit(key="night").done

@@ -1,6 +1,12 @@
 """The controller as a real process, with real nodes."""
 
+import asyncio
+
 import pytest
+
+from drumline.control.config import ControllerConfig
+from drumline.control.records import open_records
+from drumline.control.server import ControllerServer
 
 TRAIN = """
 import numpy as np
@@ -64,3 +70,16 @@ def test_a_jump_of_the_leaders_clock_brings_no_timeout_nearer(make_cluster):
     cluster.cli("submit", "--timeout=3600", cluster.write(program))
     [job] = cluster.status()["jobs"]
     assert job["ended_at"] - job["started_at"] > 7200
+
+
+def test_a_lone_controller_names_its_host_by_its_number(tmp_path):
+    async def main():
+        records = await open_records("c0", str(tmp_path), [], "127.0.0.1", "key")
+        server = ControllerServer(
+            ControllerConfig(id="c0", dir=str(tmp_path), address="localhost:1"), records
+        )
+        machine = server._new_machine(await records.campaign(), {})
+        await records.close()
+        return machine._membership.splits.lone_host
+
+    assert asyncio.run(main()) == "127.0.0.1"

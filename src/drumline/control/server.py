@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import secrets
+import socket
 import threading
 import time
 from collections import deque
@@ -140,13 +141,14 @@ class ControllerServer:
         lone, nonce = not self._config.peers, secrets.token_hex(8)
         machine = Controller(term.number, term.revision, stored, lone, nonce, time.time, term.restarts)
         stored.clear()
+        if lone:
+            with contextlib.suppress(OSError):  # Nodes know each other by numbers.
+                machine.lead_alone_on(socket.gethostbyname(split_address(self._config.address)[0]))
         return machine
 
     async def _lead(self, term: Term) -> None:
         # On a thread, since the other controllers must hear from this one however many records there are.
         machine = await asyncio.to_thread(self._new_machine, term, await term.load())
-        if not self._config.peers:
-            machine.lead_alone_on(split_address(self._config.address)[0])
         machine.board.controllers = self._controllers
         machine.see_neighbours_with(is_held_up)
         machine.see_links_with(lambda peer: peer in self._links and self._links[peer].crosses_link)

@@ -70,9 +70,7 @@ class NodeRecord(Record):
     follows_reboots: bool = False  # Not if it last joined under 0.4.0 or earlier, which noted none.
     reach: str = ""  # Its `signal_reach`.
     peers: list[list[str]] | None = None  # Its last, while it is dead and may be at work. See `Splits`.
-    has_left: bool = (
-        False  # It was drained, or has long been dead. A leader on old records does not wait for it.
-    )
+    has_left: bool = False  # It was drained, or has long been dead. See `Membership.complete`.
 
 
 class JobRecord(Record):

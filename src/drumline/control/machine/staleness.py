@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from drumline.control.machine.schema import Doubt, is_run_id, number_of
 from drumline.control.machine.state import ClusterState
+from drumline.control.runs.resuming import oldest_first
 from drumline.protocol.control_messages import Register
 from drumline.protocol.kept_messages import is_kept
 
@@ -40,8 +41,10 @@ def copy_past_backup(report: Register, state: ClusterState) -> str | None:
     """The node is of a cluster whose runs this one has adopted, which may only have lost its controller."""
     noted = (copy.artifact for copy in report.copies if copy.revision is not None)
     for artifact in noted if report.cluster in state.cluster.predecessors else ():
-        record = gang.record if (gang := state.runs.all.get(artifact.run)) else None
-        if record and record.restored and (not record.saved or artifact.step > record.saved.step):
+        if not ((gang := state.runs.all.get(artifact.run)) and (record := gang.record).restored):
+            continue
+        is_newest = oldest_first(state.runs.all.named(record.name))[-1:] == [gang]  # Or it is left behind.
+        if is_newest and (not record.saved or artifact.step > record.saved.step):
             return f"holds the saved step {artifact.step} of {artifact.run}"
     return None
 

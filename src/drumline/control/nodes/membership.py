@@ -94,9 +94,8 @@ class Membership:
         self.expected = {record.id: record for record in records if record.state == "alive"}
         # Dead nodes count too: they may have returned in a history that the records lack.
         awaited_states = ("unheard", "dead") if in_doubt else ("unheard",)
-        self.unheard = {
-            record.id for record in records if record.state in awaited_states and not record.has_left
-        }
+        self.unheard = {record.id for record in records if record.state in awaited_states}
+        self._have_all_run_on = bool(self.expected)  # Through the change of leader.
         self._dead_since = {each.id: 0.0 for each in records if each.state == "dead" and not each.has_left}
         self._removed = {record.id for record in records if record.state == "removed"}
         self._draining = {record.id for record in records if record.drain}
@@ -205,7 +204,9 @@ class Membership:
     @property
     def complete(self) -> bool:
         """Whether any saved checkpoint that the records lack would have been reported by now."""
-        return not self.expected and len(self.unheard) < self.copies_required
+        # Nodes that have run on would have heard of the return of one that had left.
+        have_left = self._have_all_run_on and all(self.records[id].has_left for id in self.unheard)
+        return not self.expected and (len(self.unheard) < self.copies_required or have_left)
 
     @property
     def has_waited_for_reports(self) -> bool:
@@ -445,7 +446,8 @@ class Membership:
         record = self.records[id]
         record.state, record.last_told = "dead", self.last_told(record)
         self._dead_since[id] = self._outbox.now
-        if self._in_doubt and id in self.expected and not record.has_left:
+        self._have_all_run_on &= id not in self.expected
+        if self._in_doubt and id in self.expected:
             record.state = "unheard"
             self.unheard.add(id)
         self._outbox.save(record)
