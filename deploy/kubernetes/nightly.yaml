@@ -23,7 +23,7 @@ spec:
                 - |
                   minute=${JOB##*-}
                   day=`date --utc --date "1969-12-31 UTC + $minute minutes" +%F`
-                  exec drumline submit --series minutes --key "minutes-$day" --timeout 6h /app/night.py -- "$day" /data/logs /data/trips /data/models
+                  exec drumline submit --repeatable --series minutes --key "minutes-$day" --timeout 6h /app/night.py -- "$day" /data/logs /data/trips /data/models
               envFrom: [{ configMapRef: { name: drumline } }, { secretRef: { name: drumline } }]
               env:
                 - name: JOB

@@ -1,6 +1,6 @@
 """`nightly.py` as steps, which also outlast the loss of the program's machine.
 
-drumline submit --series nightly --key nightly-DAY unattended.py -- DATA_DIR [--workers 16]
+drumline submit --repeatable --series nightly --key nightly-DAY unattended.py -- DATA_DIR [--workers 16]
 """
 
 from functools import partial

@@ -1,6 +1,6 @@
 """One night of a recurring job, in steps that outlast a lost machine. See docs/night.md.
 
-drumline submit --series minutes --key minutes-DAY night.py -- DAY LOGS TABLE MODELS
+drumline submit --repeatable --series minutes --key minutes-DAY night.py -- DAY LOGS TABLE MODELS
 """
 
 import argparse

@@ -68,7 +68,7 @@ class Nights:
         words = EXAMPLE / "night.py", "--", day, self._logs, self._table, "models", "--keep", *self._flags
         variables = (f"--env={name}={value}" for name, value in self._env.items())
         return self.cluster.start_cli(
-            "submit", "--series=minutes", f"--key={day}", *variables, *options, *words
+            "submit", "--repeatable", "--series=minutes", f"--key={day}", *variables, *options, *words
         )
 
     def _strike(self, night, fault, node):

@@ -306,34 +306,8 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
-def end_of(record, fault):
-    ends = (each["time"] for each in record["healed"] if each["time"] >= fault["time"])
-    return min(ends, default=fault["time"] + LONGEST_HARM_S)
-
-
-def lost_tops(record):
-    """A job may give up only if a fault struck its program's machine while the program's process lived.
-
-    A death is no excuse by itself, and neither is load.
-    """
-    faults = (e for e in record["fault"] if ":" in e["what"] and not e["what"].startswith(("slow", "cancel")))
-    harms = [(fault["time"], end_of(record, fault), fault) for fault in faults]
-    for lost in record["lost at its top"]:
-        if any(e["job"] == lost["job"] and e["time"] < lost["until"] for e in record["step began"]):
-            yield f"{lost['job']} gave up as if it had no steps, after one had begun"
-        ends = [e["time"] + SKEW_S for e in record["top ended"] if e["job"] == lost["job"]]
-        if not any(
-            began <= min([lost["until"], *ends])
-            and lost["since"] <= ended
-            and (fault["what"].startswith(WIDE_FAULTS) or fault["target"] in lost["nodes"])
-            for began, ended, fault in harms
-        ):
-            yield f"{lost['job']} gave up, and nothing had harmed its program on {lost['nodes']}"
-
-
 def programs_finish(record, kinds):
     """All programs finish, and the record has something for each check to judge."""
-    yield from lost_tops(record)
     for entry in record["exit"]:
         if entry["code"] != 0:
             yield f"{entry['name']} ended with {entry['code']}: {entry['output']}"

@@ -304,7 +304,7 @@ def exercised(record):
 def summary(record):
     """How much there was to judge."""
     events = Counter(entry["event"]["kind"] for entry in record["event"])
-    kinds = "step began", "read", "read again", "raised", "cut off", "cancelled", "lost at its top", "status"
+    kinds = "step began", "read", "read again", "raised", "cut off", "cancelled", "status"
     return {
         "faults": check.fault_counts(record),
         "writes": dict(Counter(register for _, register in confirmations(record))),

@@ -89,7 +89,7 @@ class Everyday(Workload):
         """Run a program that sends a secret about, and look for it in all that the hosts exchange."""
         secret, path = secrets.token_hex(16), self.record.parent / "packets"
         with capture(path):
-            self.submit("secret", HERE / "secret.py", "--env", f"SECRET={secret}")
+            self.submit("secret", HERE / "secret.py", "--env", f"SECRET={secret}", has_steps=False)
         packets = path.read_bytes()
         shown = json.dumps([command(name) for name in ("status", "events", "jobs", "runs")])
         token = os.environ["DRUMLINE_TOKEN"]

@@ -4,7 +4,6 @@ It is submitted as a single file, so it imports nothing from beside it.
 """
 
 import argparse
-import atexit
 import contextlib
 import functools
 import hashlib
@@ -47,8 +46,7 @@ def connect():
 
 
 def declare(record, name, fn):
-    """A repeatable step that leaves evidence of having begun, as its program does of having ended."""
-    atexit.register(note, record, "top ended", job=os.environ.get("DRUMLINE_JOB"))
+    """A repeatable step that leaves evidence of having begun."""
 
     @dl.step(repeatable=True, name=name)
     def noted():

@@ -73,36 +73,6 @@ def lose_a_put_before_any_fault(record):
     record["put"].append({"kind": "put", "error": "DataLostError", "seed": 1, "time": 0})
 
 
-def give_up(record, job, at):
-    record["lost at its top"].append({"job": job, "nodes": ["m0"], "since": at, "until": at})
-
-
-def give_up_rightly(record):
-    blackout = first(record, "fault", lambda fault: fault["what"].startswith("blackout"))
-    give_up(record, "j0", blackout["time"])
-    assert not list(check.lost_tops(record))
-    return blackout
-
-
-def lose_a_jobs_steps(record):
-    give_up(
-        record, min(record["step began"], key=lambda e: e["time"])["job"], give_up_rightly(record)["time"]
-    )
-
-
-def lose_a_program_that_had_ended(record):
-    assert {e["job"] for e in record["step began"]} <= {e["job"] for e in record["top ended"]}
-    record["top ended"].append({"job": "j0", "time": give_up_rightly(record)["time"] - check.SKEW_S - 1})
-
-
-def lose_a_program_after_the_fault(record):
-    give_up(record, "j0", check.end_of(record, give_up_rightly(record)) + 1)
-
-
-def lose_a_program_to_load(record):
-    give_up_rightly(record).update(what="slow:driver", target="m0")
-
-
 def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
@@ -152,11 +122,7 @@ DOCTORED = {
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),
     "an actor that dies for no reason": ("actors_in_order", end_a_healthy_actor),
     "a put that is lost for no reason": ("right_answers", lose_a_put_before_any_fault),
-    "a job whose steps were lost": ("only_time_is_lost", lose_a_jobs_steps),
-    "a program that is lost for no reason": ("only_time_is_lost", lambda r: give_up(r, "j0", 0)),
-    "stored steps that are lost": ("only_time_is_lost", lose_a_program_that_had_ended),
-    "a program that is lost on a whole cluster": ("only_time_is_lost", lose_a_program_after_the_fault),
-    "a program that is lost to load": ("only_time_is_lost", lose_a_program_to_load),
+    "a job that gives up": ("only_time_is_lost", lambda r: r["exit"][0].update(code=75)),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
     "an empty record": ("only_time_is_lost", lambda r: r.clear()),
 }

@@ -18,9 +18,6 @@ from tests.independent.program import digest, note
 
 PATIENCE = 240  # Seconds after which a program counts as hung.
 DRUMLINE = [sys.executable, "-m", "drumline"]
-# Such a job should have run no step, so its user submits it again. `check.lost_tops` judges each case.
-LOST_AT_ITS_TOP = "the program began and did not finish"
-TRIES = 3
 _turns = itertools.count()
 
 
@@ -121,27 +118,14 @@ class Workload:
             name = f"{self.prefix}-submitted{number}"
             self.submit(name, program.__file__, "--", self.record, f"{name}a", f"{name}b")
 
-    def submit(self, name, *words):
-        deadline, log = time.monotonic() + PATIENCE, self.record / f"{name}.log"
-        for number in range(1, TRIES + 1):
-            since, process = time.time(), self.start(name, "-m", "drumline", "submit", *words)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(deadline - time.monotonic())
-            output = log.read_text()
-            if process.returncode != os.EX_TEMPFAIL or LOST_AT_ITS_TOP not in output or number == TRIES:
-                break
-            log.rename(log.with_suffix(f".lost{number}"))
-            self.note_lost_top(re.search(r"\bj\d+\b", output)[0], since, deadline)
+    def submit(self, name, *words, has_steps=True):
+        process = self.start(name, "-m", "drumline", "submit", *["--repeatable"] * has_steps, *words)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(PATIENCE)
+        output = (self.record / f"{name}.log").read_text()
         # A cluster that is down may refuse a new job. One that it did start must still give results.
         if not re.match("error: the cluster at .* is down", output):
             self.finish(name, process, patience=0)
-
-    def note_lost_top(self, job, since, deadline):
-        until, jobs = time.time(), None
-        while jobs is None and time.monotonic() < deadline:
-            jobs = command("jobs")
-        nodes = [each["attempt_nodes"][each["first_attempt"]] for each in jobs or [] if each["id"] == job]
-        note(self.record, "lost at its top", job=job, nodes=nodes, since=since, until=until)
 
     def kill_and_resume(self):
         for number in self.rounds():

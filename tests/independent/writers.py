@@ -15,7 +15,7 @@ import polars as pl
 
 from tests.independent.program import note
 from tests.independent.store import Store
-from tests.independent.workload import LOST_AT_ITS_TOP, PATIENCE, Workload, command
+from tests.independent.workload import PATIENCE, Workload, command
 
 sys.path.append(str(HERE := Path(__file__).parent))  # Submitted programs import their neighbours by name.
 from registers import REGISTERS, RESTLESS, SHAPES, TABLES, content
@@ -96,7 +96,7 @@ class Writers(Workload):
         """Submit a key until it has finished, doing as each message says. The judge must agree with each."""
         script = "expiry.py" if program == "expiry" else "registers.py"
         line = [HERE / script, "--", *self.words, program, key, *words]
-        options, redo, step = ["--key", key, *["--series", series] * bool(series)], [], None
+        options, redo, step = ["--repeatable", "--key", key, *["--series", series] * bool(series)], [], None
         deadline = time.monotonic() + 2 * PATIENCE
         while True:
             name = f"{key}.{time.time_ns()}"
@@ -107,10 +107,7 @@ class Writers(Workload):
             self.note_seats(key, output)
             step = [step, *re.findall(r"drumline: step (\w+)", output)][-1]
             facts = {"key": key, "since": since, "step": step, "output": output[-1500:]}
-            if code == os.EX_TEMPFAIL and LOST_AT_ITS_TOP in output:
-                self.note_lost_top(job_in(output), since, deadline)
-                redo = ["--redo=program"]
-            elif code == os.EX_TEMPFAIL and "step 'announce' began and did not finish" in output:
+            if code == os.EX_TEMPFAIL and "step 'announce' began and did not finish" in output:
                 note(self.record, "cut off", **facts)
                 redo = ["--redo=announce"]
             elif code == 1 and re.search(CONFLICT, output):

@@ -65,6 +65,7 @@ class Night:
         variables = {"POINTS": self.folder / "points", "STOP_AT": stop_at, "MEANWHILE": meanwhile}
         variables |= {"ALL_POINTS": all_points or "", "LIVES_ON": lives_on or "", "PYTHONPATH": SITE}
         sent = [f"--env={name}={value}" for name, value in variables.items()]
+        sent += [f"--accept={name}" for name in variables]  # They differ from try to try.
         words = "submit", f"--key={self.folder}", *sent, *options, "code/night.py", "--", *arguments
         return self._launch("-P", "-m", "drumline", *words)
 

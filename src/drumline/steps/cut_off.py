@@ -8,11 +8,9 @@ import sys
 from collections.abc import Collection, Iterator
 
 from drumline.errors import Error
-from drumline.protocol.control_messages import GetRun
 from drumline.runtime.context import is_submitted
 from drumline.runtime.replay.deeds import RAISED_BY, Deed, deeds_since
 from drumline.runtime.replay.job_log import job_log
-from drumline.runtime.session.connecting import current_session
 from drumline.steps import making
 from drumline.steps.progress import redo_flags
 
@@ -82,6 +80,11 @@ def harm_of_redo(since: int, named: Collection[str]) -> str | None:
     )
 
 
+def half_made_runs(since: int, given_up: Collection[str]) -> list[str]:
+    going_on = (deed for deed in deeds_since(since) if _goes_on(deed) and _name_of(deed) not in given_up)
+    return [deed.fields["what"] for deed in going_on if _saved_step(deed) is not None]
+
+
 def _goes_on(deed: Deed) -> bool:
     """A run that has neither returned nor raised does, and one whose error ended its program."""
     is_stored_run = deed.fields.get("is_run") and deed.fields["is_stored"]
@@ -93,11 +96,7 @@ def _name_of(deed: Deed) -> str:
 
 
 def _saved_step(deed: Deed) -> int | None:
-    if not (run := deed.run) or not run.run:
-        return None
-    session = current_session()
-    saved = session.run(session.leader.call(GetRun(run.run))).saved
-    return saved.artifact.step if saved else None
+    return job_log().saved_step(run.run) if (run := deed.run) and run.run else None
 
 
 def _is_written(deed: Deed) -> bool | None:

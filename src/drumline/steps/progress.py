@@ -123,7 +123,7 @@ class Progress:
             return Refuse(_OLD_RELEASE) if now.follows_old_release else RunProgram()
         is_cut_off = not self.plan or self.plan.index < self.program.index
         if not self.plan or (is_cut_off and self.program.fields["try_"] == now.id):
-            return _refusal_of_edits(self.program, now) or CutOff(PROGRAM, self.program.index)
+            return _refusal_of_edits(self.program, now) or self._after_cut_off(self.program, now)
         if refusal := _refusal_of_edits(self.plan, now):
             return refusal
         for name in self.names:
@@ -134,6 +134,12 @@ class Progress:
             if (code := step.result.fields["stop"]) is not None:
                 return End(code)
         return End(0)
+
+    def _after_cut_off(self, program: Entry, now: Try) -> Move:
+        has_left = program.attempt in self._clean_ends and program.fields["try_"] == now.id
+        if program.fields.get("is_repeatable") and not has_left:
+            return RunProgram(program.fields["kept"])
+        return CutOff(PROGRAM, program.index)
 
     def _go_on_with(self, name: str, step: BegunStep, now: Try) -> Move:
         if step.call:

@@ -19,10 +19,12 @@ from drumline.protocol.types import (
     NONCE_VARIABLE,
     REDO_VARIABLE,
     RELEASE_VARIABLE,
+    REPEATABLE_VARIABLE,
 )
+from drumline.runtime.code import assignments
 from drumline.runtime.code.stored import FolderError, modules_from_elsewhere
 from drumline.runtime.context import is_submitted, last_end, program
-from drumline.runtime.replay import facts
+from drumline.runtime.replay import effects, facts
 from drumline.runtime.replay.job_log import Entry, job_log
 from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
@@ -47,6 +49,7 @@ FIRST_RELEASE_WITH_STEPS = 8
 
 def make_next_move(script: str) -> None:
     main = new_main(script)
+    effects.set_repeats("")  # Its node may have inherited a reason.
     with ending_as_python_does():
         try:
             _Process(main, Path(script)).move()
@@ -62,13 +65,15 @@ class _Process:
         self._first_disk = os.stat(".").st_dev
         self._progress = Progress(log.entries, log.clean_ends)
         redo = frozenset(os.environ.get(REDO_VARIABLE, "").splitlines())
+        self._accepted = os.environ.get(ACCEPT_VARIABLE, "").splitlines()
         release = int(os.environ.get(RELEASE_VARIABLE, 0))
         is_old = release < FIRST_RELEASE_WITH_STEPS and log.caller.attempt > 0
         self._try = Try(last_end(), _digests_of_files(script.parent) | _versions_of_libraries(), redo, is_old)
         self._try = self._try._replace(asker=os.environ.get(ASKER_VARIABLE, ""))
 
     def move(self) -> None:
-        move = self._progress.next_move(self._try, cut_off.redo_names(self._unfinished_since()))
+        move = self._progress.next_move(self._try, cut_off.redo_names(self._since(self._progress.steps)))
+        self._check_variables(move)
         program.is_over = not isinstance(move, moves.RunProgram)
         if isinstance(move, moves.RunStep | moves.FinishCalls | moves.End):
             self._tell_kept_steps()
@@ -114,26 +119,43 @@ class _Process:
             self._log.add("retry", try_=self._try.id)
             say(f"keeps the finished steps: {', '.join(finished) or 'none'}")
 
-    def _unfinished_since(self) -> int:
-        """The index at which the unfinished step, or else the program, began."""
-        begun = [step.begun for step in self._progress.steps.values() if not step.result]
+    def _since(self, steps: Collection[str]) -> int:
+        """The index at which the first of these steps began, or else an unfinished program."""
+        begun = [step.begun for name, step in self._progress.steps.items() if name in steps]
         if not self._progress.plan and self._progress.program:
             begun.append(self._progress.program)
         return begun[0].index if begun else sys.maxsize
 
     def _check_redo(self, steps: Collection[str]) -> None:
-        """`steps` are to run again. The user may not know what an unfinished one has done."""
-        if self._progress.plan and all(self._progress.steps[name].result for name in steps):
-            return
-        if harm := cut_off.harm_of_redo(self._unfinished_since(), self._try.redo):
+        """`steps` are to run again. The user may not know what they have done."""
+        idle = self._try.redo - {PROGRAM, *self._progress.names} - cut_off.redo_names(self._since(steps))
+        for step in reversed(self._progress.steps) if idle else ():
+            if named := idle & cut_off.redo_names(self._since([step])):
+                _give_up(f"{min(named)} begins anew only with its step, so add {redo_flags([step])}")
+        if harm := cut_off.harm_of_redo(self._since(steps), self._try.redo):
             _give_up(harm)
 
-    def _run_program(self, kept: tuple[str, ...]) -> None:
-        self._serve(
-            self._log.add(
-                "program", try_=self._try.id, asker=self._try.asker, files=self._try.files, pins=True
+    def _check_variables(self, move: moves.Move) -> None:
+        """A retry has its own `--env`, but no run may have steps under each of two values."""
+        last = self._log.find("variables")[-1:]
+        then, now = pickle.loads(self._log.body(last[0])) if last else {}, assignments.given()
+        if then == now or isinstance(move, moves.Refuse):
+            return
+        unfinished = [name for name, step in self._progress.steps.items() if not step.result]
+        changed = sorted({name for name, _ in then.items() ^ now.items()}.difference(self._accepted))
+        if changed and (runs := cut_off.half_made_runs(self._since(unfinished), self._try.redo)):
+            flags = " ".join(f"--accept {name}" for name in changed)
+            _give_up(
+                f"{', '.join(runs)} has a checkpoint, and its --env has changed since: {', '.join(changed)}. "
+                f"Submit it as before. If no result depends on that, as for a renewed password, add {flags}"
             )
-        )
+        self._log.add("variables", pickle.dumps(now))
+
+    def _run_program(self, kept: tuple[str, ...]) -> None:
+        is_repeatable = bool(os.environ.get(REPEATABLE_VARIABLE))
+        fields: dict[str, Any] = {"files": self._try.files, "kept": kept, "is_repeatable": is_repeatable}
+        self._serve(self._log.add("program", try_=self._try.id, asker=self._try.asker, pins=not is_repeatable, **fields))
+        effects.set_repeats("the script's top is repeatable" if is_repeatable else "")
         try:
             code = compile(self._script.read_bytes(), self._script, "exec", dont_inherit=True)
             exec(code, vars(self._main))
@@ -146,8 +168,11 @@ class _Process:
             return
         if program.has_steps:
             self._hand_over(kept)
-        elif self._progress.steps:
-            _give_up("the program has declared no step, though some had begun. They are left as they were")
+        elif kept:
+            _give_up(
+                f"the program has run to its end and declared no step, though {', '.join(kept)} had begun. "
+                f"Those are left as they were. To give them up and run it again, add {redo_flags(kept)}"
+            )
         elif self._log.clean_ends:  # It had steps before this `--redo`.
             self._log.add("stopped", exit_means="stop")
 
@@ -164,7 +189,7 @@ class _Process:
                 before = pickle.loads(self._log.body(old))[1]
                 for name in self._edited_modules(kept):
                     before[""][f"the module {name}"] = None
-                check_kept(kept, before, digests, os.environ.get(ACCEPT_VARIABLE, ""), occasion)
+                check_kept(kept, before, digests, self._accepted, occasion)
             except ResumeError as error:
                 _give_up(str(error))
         repeatable = [name for name, step in steps.items() if step.is_repeatable]

@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from tests.faults.audit import programs
-from tests.faults.audit.client import LOST_AT_ITS_TOP, SETTINGS, UNREACHABLE, append, note_status
+from tests.faults.audit.client import SETTINGS, UNREACHABLE, append, note_status
 from tests.faults.audit.judge import Record, breaches
 from tests.faults.hosts import Hosts
 from tests.support.processes import is_running
@@ -66,7 +66,9 @@ class Audit:
 
     def submit(self, *words, options=(), record=None):
         variables = [f"--env={name}={value}" for name, value in self.variables(record or self.record).items()]
-        return self.hosts.start_cli("submit", *variables, *options, self.program, "--", *words)
+        return self.hosts.start_cli(
+            "submit", "--repeatable", *variables, *options, self.program, "--", *words
+        )
 
     def retry(self, *resume):
         words = "train", "night", self.workers, self.steps, self.replicas, *resume
@@ -355,15 +357,12 @@ class Audit:
 
     def urgent_job(self):
         size = self.random.choice([len(self.nodes), len(self.nodes) - self.teams]) * self.slots
-        begun = len(self.record.refresh()["urged"])
         job = self.submit("urgent", size, options=["--priority=5", f"--key=urgent{len(self.faults)}"])
         if self.random.random() < 0.5:
             self.linger()
             self.one()
         code = job.wait(120, check=False).returncode
-        # The message alone would also excuse a cluster that has lost the job's steps.
-        is_early = LOST_AT_ITS_TOP in job.output and len(self.record.refresh()["urged"]) == begun
-        if code not in (0, UNREACHABLE) and not (code == os.EX_TEMPFAIL and is_early):
+        if code not in (0, UNREACHABLE):
             self.complaints.append(f"the urgent job failed: {job.output[-2000:]}")
 
     def scheduler_retry(self):

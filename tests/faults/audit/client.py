@@ -9,7 +9,6 @@ id in $AUDIT_NODE. `verdict.py` reads copies of those folders.
 import json
 import os
 import random
-import re
 import signal
 import subprocess
 import sys
@@ -22,7 +21,7 @@ from tests.faults.audit import programs
 
 UNREACHABLE = 69
 # Such a job has run no step, and these programs do nothing else. So its user may run it again.
-LOST_AT_ITS_TOP = "the program began and did not finish"
+
 # Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
 SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}
 STEPS, LEDGER_STEPS, URGENT_WORKERS, PATIENCE_S = 1800, 100, 15, 240
@@ -75,28 +74,18 @@ class Job:
 
     def run(self):
         append(self.folder, "submitted")
-        deadline, redo = time.monotonic() + PATIENCE_S, []
+        deadline = time.monotonic() + PATIENCE_S
         with open(self.folder / "output", "a") as output:
             while True:
                 self._is_interrupted = False
                 self._submit = subprocess.Popen(
-                    [*CLI, "submit", *redo, *self._words], stdout=output, stderr=output
+                    [*CLI, "submit", "--repeatable", *self._words], stdout=output, stderr=output
                 )
                 code = self._submit.wait()
-                is_early = code == os.EX_TEMPFAIL and self._was_lost_at_its_top()
-                redo = ["--redo=program"] * is_early
-                if (
-                    not (code == UNREACHABLE or self._is_interrupted or is_early)
-                    or time.monotonic() > deadline
-                ):
+                if not (code == UNREACHABLE or self._is_interrupted) or time.monotonic() > deadline:
                     break
         append(self.folder, "exited", code=code, output=(self.folder / "output").read_text()[-3000:])
         self.ended.set()
-
-    def _was_lost_at_its_top(self):
-        """The message alone would also excuse a cluster that has lost the job's steps."""
-        has_begun = any(re.search('"drew"|"urged"', path.read_text()) for path in self.folder.glob("*.jsonl"))
-        return LOST_AT_ITS_TOP in (self.folder / "output").read_text()[-600:] and not has_begun
 
     def interrupt(self):
         self._is_interrupted = True

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import json
 import os
 import random
 import secrets
@@ -19,7 +18,7 @@ from pathlib import Path
 from tests.independent.nights.judge import judge
 from tests.independent.nights.programs.recorder import note
 from tests.independent.rig import CONTROLLERS, UNSHARE, Machine
-from tests.independent.workload import DRUMLINE, LOST_AT_ITS_TOP, command
+from tests.independent.workload import DRUMLINE, command
 from tests.support.network import Network
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -94,25 +93,24 @@ class Campaign:
             time.sleep(0.1)
 
     def submit(self, key, program, *words, options=(), timeout_s=420):
-        line = [*DRUMLINE, "submit", "--key", key, f"--timeout={timeout_s}", *options, PROGRAMS / program]
-        deadline = time.monotonic() + timeout_s  # Each `submit` would start it afresh.
+        line = [
+            *DRUMLINE,
+            "submit",
+            "--repeatable",
+            "--key",
+            key,
+            f"--timeout={timeout_s}",
+            *options,
+            PROGRAMS / program,
+        ]
         with open(self.root / f"{key}.log", "a") as log:
             code = subprocess.call([*line, "--", self.root, *words], stdout=log, stderr=log)
-        left_s = int(deadline - time.monotonic())
-        if code == os.EX_TEMPFAIL and left_s > 0 and self.was_lost_at_its_top(key):
-            return self.submit(key, program, *words, options=[*options, "--redo=program"], timeout_s=left_s)
         if code == 1 and (gave_up := self.root / key / "gave-up").exists():
             gave_up.unlink()
             code = GAVE_UP
         note(self.root, "exit", key=key, code=code)
         print(time.strftime("%T"), key, "exited with", code, flush=True)
         return code
-
-    def was_lost_at_its_top(self, key):
-        """The message alone would also excuse a cluster that has lost the job's steps."""
-        record = map(json.loads, (self.root / "record.jsonl").read_text().splitlines())
-        has_begun = any(each["kind"] == "began" and each["key"] == key for each in record)
-        return LOST_AT_ITS_TOP in (self.root / f"{key}.log").read_text().splitlines()[-1] and not has_begun
 
     def night(self, name, gives_up=False):
         for table in "trips", "ledger":

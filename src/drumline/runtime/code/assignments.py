@@ -1,5 +1,6 @@
 """What a program has done to its environment, which its steps and stored calls get too."""
 
+import hashlib
 import os
 import sys
 import time
@@ -8,7 +9,9 @@ from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple
 
+from drumline.protocol.types import SENT_VARIABLES
 from drumline.runtime.code.ownership import is_users
+from drumline.runtime.variables.s3_variables import CREDENTIALS
 
 
 class Changes(NamedTuple):
@@ -52,6 +55,14 @@ def changes() -> Changes:
     return Changes(
         {name: os.environ.get(name) for name in names}, frozenset(filter(_is_of_import.get, names))
     )
+
+
+def given() -> dict[str, str]:
+    """A digest of each variable from `submit --env`, but for Drumline's own and the credentials of S3."""
+    first = _first()
+    names = (first.keys() & first.get(SENT_VARIABLES, "").split()) - {*CREDENTIALS}
+    own = (name for name in names if not name.startswith("DRUMLINE_"))
+    return {name: hashlib.sha256(os.fsencode(first[name])).hexdigest() for name in own}
 
 
 def adopt(wanted: Changes) -> None:

@@ -11,8 +11,22 @@ from drumline.runtime.tasks.messages import BeginEffect
 from drumline.runtime.tasks.places import GangPlace
 from drumline.runtime.variables.copied import refuse_changes
 
-REPEATABLE_VARIABLE = "DRUMLINE_REPEATABLE"  # Names the step. Workers and child processes get it too.
+_VARIABLE = "DRUMLINE_REPEATS"  # It hands `_repeats` down to child processes.
+_repeats = os.environ.get(_VARIABLE, "")
 is_executor = False
+
+
+def why_repeated() -> str:
+    """Why the present code may run again, in a way that `begin` cannot prevent. Its calls inherit that."""
+    if is_executor:
+        return "a dataset's function runs again after a loss"
+    return runner.running.repeats if runner.running else _repeats
+
+
+def set_repeats(why: str) -> None:
+    """For this process, its calls and its children."""
+    global _repeats
+    _repeats = os.environ[_VARIABLE] = why
 
 
 def gangs_place() -> GangPlace | None:
@@ -34,20 +48,22 @@ def begin_write() -> GangPlace | None:
     return place
 
 
-def _begin(what: str) -> None:
-    refuse_changes()
-    if is_executor:
-        raise Error(f"a dataset's function runs again after a loss, so it cannot call {what}")
+def refuse_repeats(what: str, why: str) -> None:
     if is_workers_child():
         raise Error(
             f"a task, an actor or a gang has started this process, and would start it again after a loss, so "
             f"it cannot call {what}. Call that in the task itself, or in the program"
         )
-    if (step := os.environ.get(REPEATABLE_VARIABLE)) and not gangs_place():
+    if why:
         raise Error(
-            f"step {step!r} is repeatable, so it cannot call {what}. End it with `return dl.later(...)` "
-            "for a write or a run, or make the call in a step that is not repeatable"
+            f"{why}, so it cannot call {what}, and nor can its tasks or child processes. End one of the "
+            "job's own steps with `return dl.later(...)`, or make the call in code that runs only once"
         )
+
+
+def _begin(what: str) -> None:
+    refuse_changes()
+    refuse_repeats(what, why_repeated())
     if program.has_steps:
         raise Error(f"a program that has steps cannot itself call {what}. Move the call into a step")
     program.has_acted = True

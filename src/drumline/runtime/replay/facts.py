@@ -33,17 +33,17 @@ _unlogged: list[dict[str, Any]] = []
 _noting = threading.Lock()
 
 
-def note(kind: str, key: str, value: object) -> None:
-    """Returns once it is durable. The value must be small, and is not sealed."""
+def note(kind: str, key: str, value: object, pins: bool | None = None) -> None:
+    """Returns once it is durable. The value must be small, and is not sealed. `pins` is `NoteCall`'s."""
     if in_worker():
-        return call_in_session(None, note, kind, key, value)
+        return call_in_session(None, note, kind, key, value, pins)
     place = _place()
     fields = {"kind": kind, "key": key, "value": value, "step": place.step, "begun": place.begun}
     with _noting:
         if _fields_of(kind, key, place)[-1:] == [fields]:
             return
         if place.cluster:
-            job_log().add_fact(fields)
+            job_log().add_fact(fields, pins)
         elif place.file:
             _append(place.file, [fields])
         else:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from drumline.errors import Error, ResumeError
 from drumline.protocol.call_messages import ExitMeaning, GetCleanEnds, ListCalls, LoggedCall, NoteCall
+from drumline.protocol.control_messages import GetRun
 from drumline.protocol.leader_link import LeaderLink
 from drumline.protocol.types import Caller
 from drumline.rpc.frames import R, Request
@@ -53,6 +54,7 @@ class JobLog:
         self.session: Session | None = None  # The job's, once the process has opened it.
         calls = self._list(0, _FIRST_PART)
         self._indices = itertools.count(calls[-1].index + 1 if calls else 0)
+        self.has_unread_notes = any(each.note and not each.note.startswith(_MARK) for each in calls)
         self.runs = [each for each in calls if each.run]
         self.entries = [
             Entry(each.index, *pickle.loads(each.note.removeprefix(_MARK)))
@@ -113,11 +115,13 @@ class JobLog:
         found = (each for each in self.entries if each.kind == kind and each.index > after)
         return [each for each in found if fields.items() <= each.fields.items()]
 
-    def add_fact(self, fields: dict[str, Any]) -> None:
+    def add_fact(self, fields: dict[str, Any], pins: bool | None) -> None:
         """Child processes add them too. So an index is the attempt, the count of its facts, and chance."""
         count = sum(index >= self._first_own_fact for index in list(self._facts))
         index = self._first_own_fact + (count << 20) + secrets.randbits(20)
-        self._ask(NoteCall(self.caller, index, _MARK + pickle.dumps(("fact", fields, self.caller.attempt))))
+        self._ask(
+            NoteCall(self.caller, index, _MARK + pickle.dumps(("fact", fields, self.caller.attempt)), pins)
+        )
         self._facts[index] = fields
 
     def facts(self) -> list[dict[str, Any]]:
@@ -127,6 +131,10 @@ class JobLog:
                 self._facts[each.index] = pickle.loads(each.note.removeprefix(_MARK))[1]
         self._first_unread_fact = self._first_own_fact
         return [self._facts[index] for index in sorted(self._facts)]
+
+    def saved_step(self, run: str) -> int | None:
+        """It opens no session, which must wait until stored code is loaded."""
+        return saved.artifact.step if (saved := self._ask(GetRun(run)).saved) else None
 
     def _list(self, start: int, stop: int) -> list[LoggedCall]:
         calls: list[LoggedCall] = []

@@ -3,10 +3,11 @@
 import os
 
 Values = dict[str, str]
+CREDENTIALS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"
 _REGION = "AWS_REGION", "AWS_DEFAULT_REGION"
 # Those of one group make sense only together.
 _GROUPS = (
-    ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN", "AWS_PROFILE"),
+    (*CREDENTIALS, "AWS_PROFILE"),
     ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"),
     _REGION,
 )
