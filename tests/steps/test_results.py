@@ -256,3 +256,12 @@ def test_a_child_of_multiprocessing_may_import_a_script_with_steps(night, run):
     """)
     assert run() == 0
     assert night.text() == "x"
+
+
+def test_steps_run_after_native_code_has_printed_an_error_that_it_handled(night):
+    night.write("""
+        import ctypes
+        ctypes.pythonapi.PyRun_SimpleString(b"1 / 0")
+        dl.step(tally)
+    """)
+    assert (night.run_plainly(), night.text()) == (0, "x")

@@ -403,7 +403,8 @@ def test_a_failed_night_is_retried_after_the_next_has_corrected_a_day(night):
 def test_a_failed_night_takes_a_corrected_delivery_when_its_steps_are_named(night):
     night.write(MERGE)
     assert [merge(night, 1, 10, [1]), merge(night, 2, 20, [2, 1])] == [0, 1]
-    assert merge(night, 2, 21, [2, 1], "--redo", "merge", "--redo", "features") == 0
+    folders = (night.folder / each for each in ("trips/day=1", "trips/day=2", "features/day=2"))
+    assert merge(night, 2, 21, [2, 1], *(f"--redo={each}" for each in ("merge", "features", *folders))) == 0
     assert minutes_by_day(night) == [21, 21] and night.ids("features") == [10, 42]
 
 

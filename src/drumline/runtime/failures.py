@@ -123,4 +123,5 @@ def outermost_frame() -> FrameType | None:
 def cause_of_exit(outermost: FrameType | None) -> BaseException | None:
     """At exit. None if the program ran to its end."""
     last = dis.opname[outermost.f_code.co_code[outermost.f_lasti]] if outermost else ""
-    return fatal_error() or (None if last.startswith("RETURN_") or hasattr(sys, "ps1") else UnseenExit())
+    # Native code may have printed an error that it handled, which Python then keeps as it does a fatal one.
+    return None if last.startswith("RETURN_") or hasattr(sys, "ps1") else fatal_error() or UnseenExit()

@@ -62,11 +62,14 @@ def redo_names(since: int) -> set[str]:
     return {name for deed in deeds_since(since) if (name := _name_of(deed))}
 
 
-def harm_of_redo(since: int, named: Collection[str]) -> str | None:
+def harm_of_redo(since: int, unfinished_since: int, named: Collection[str]) -> str | None:
     """Why `--redo` is refused: it would drop a checkpoint, or repeat a write, that it does not name."""
     harms = {}
     for deed in deeds_since(since):
-        if (name := _name_of(deed)) in named:
+        # A finished step's kept rows may be lost, and redoing it is the way to make them again.
+        if (name := _name_of(deed)) in named or (
+            deed.fields.get("is_keep") and deed.index < unfinished_since
+        ):
             continue
         if deed.fields.get("is_later") and "tag" in deed.fields and _is_written(deed):
             harms[name] = f"{deed.fields['what']} has been made, and would be made again"

@@ -126,13 +126,16 @@ class _Process:
             begun.append(self._progress.program)
         return begun[0].index if begun else sys.maxsize
 
+    def _unfinished_since(self) -> int:
+        return self._since([name for name, step in self._progress.steps.items() if not step.result])
+
     def _check_redo(self, steps: Collection[str]) -> None:
         """`steps` are to run again. The user may not know what they have done."""
         idle = self._try.redo - {PROGRAM, *self._progress.names} - cut_off.redo_names(self._since(steps))
         for step in reversed(self._progress.steps) if idle else ():
             if named := idle & cut_off.redo_names(self._since([step])):
                 _give_up(f"{min(named)} begins anew only with its step, so add {redo_flags([step])}")
-        if harm := cut_off.harm_of_redo(self._since(steps), self._try.redo):
+        if harm := cut_off.harm_of_redo(self._since(steps), self._unfinished_since(), self._try.redo):
             _give_up(harm)
 
     def _check_variables(self, move: moves.Move) -> None:
@@ -141,9 +144,8 @@ class _Process:
         then, now = pickle.loads(self._log.body(last[0])) if last else {}, assignments.given()
         if then == now or isinstance(move, moves.Refuse):
             return
-        unfinished = [name for name, step in self._progress.steps.items() if not step.result]
         changed = sorted({name for name, _ in then.items() ^ now.items()}.difference(self._accepted))
-        if changed and (runs := cut_off.half_made_runs(self._since(unfinished), self._try.redo)):
+        if changed and (runs := cut_off.half_made_runs(self._unfinished_since(), self._try.redo)):
             flags = " ".join(f"--accept {name}" for name in changed)
             _give_up(
                 f"{', '.join(runs)} has a checkpoint, and its --env has changed since: {', '.join(changed)}. "
