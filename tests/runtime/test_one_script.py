@@ -142,6 +142,7 @@ def test_a_task_has_the_subclasses_and_the_members_attributes(output):
     ("rng", "use"),
     [
         ("np.random.default_rng()", "dl.get(dl.remote(lambda: rng.random()).remote())"),
+        ("random.Random(1)", "dl.get(dl.remote(lambda draw: draw()).remote(lambda: rng.random()))"),
         ("{'a': random.Random(1)}", "dl.get(dl.remote(lambda: rng['a'].random()).remote())"),
         ("np.random.RandomState(1).rand", "dl.range(4).map_batches(lambda rows: rows * rng()).collect()"),
     ],
@@ -173,3 +174,102 @@ def test_a_task_cannot_write_to_its_copy_of_a_memory_map(output, tmp_path):
         dl.get(dl.remote(lambda: table.fill(1)).remote())
     """
     assert "written to the script's memory map in table" in output(text, code=1)
+
+
+FITTING = """
+    WORDS = {}
+
+    class Encoder:
+        def fit(self):
+            %s
+            return self
+
+        def encode(self):
+            return WORDS.get("bus"), getattr(self, "mean", None)
+
+    class Trainer:
+        def fit(self):
+            return Encoder().fit()
+
+    fitted = %s
+    print(dl.get(fitted).encode() and dl.get(dl.remote(lambda encoder: encoder.encode()).remote(fitted)))
+"""
+MAKERS = "dl.remote(lambda: Encoder().fit()).remote()", "dl.remote(Trainer).remote().fit.remote()"
+
+
+@pytest.mark.parametrize("maker", MAKERS)
+@pytest.mark.parametrize(
+    ("fit", "name"), [("WORDS['bus'] = 3", "WORDS"), ("Encoder.mean = 5", "Encoder.mean")]
+)
+def test_a_result_that_rests_on_its_makers_changes_does_not_reach_a_task(output, maker, fit, name):
+    assert f"had changed {name}, which its class uses" in output(FITTING % (fit, maker), code=1)
+
+
+@pytest.mark.parametrize("maker", MAKERS)
+def test_a_result_sees_the_variables_of_the_next_call(output, maker):
+    text = FITTING % ("self.mean = 5", f"{maker}; dl.get(fitted); WORDS['bus'] = 4")
+    assert output(text) == "(4, 5)"
+
+
+def test_an_actors_argument_follows_new_functions_and_attributes(output):
+    text = """
+        class City(enum.Enum):
+            LEEDS = 1
+
+        class Model:
+            def predict(self):
+                return TRANSFORM(10), getattr(self, "cap", 0), getattr(City.LEEDS, "cap", 0)
+
+        class Judge:
+            def score(self, model):
+                return model.predict()
+
+        judge = dl.remote(Judge).remote()
+        for TRANSFORM in lambda x: x * 2, lambda x: x * 3, lambda x: x * 4:
+            print(*dl.get(judge.score.remote(Model())), end=", ")
+            if hasattr(Model, "cap"):
+                del Model.cap
+            else:
+                Model.cap = City.LEEDS.cap = 5
+    """
+    assert output(text) == "20 0 0, 30 5 5, 40 0 5,"
+
+
+def test_two_classes_of_one_name_are_told_apart(output):
+    text = """
+        def model_with(given):
+            class Model:
+                rate = given
+            return dl.put(Model())
+
+        print(dl.get(dl.remote(lambda a, b: (a.rate, b.rate)).remote(model_with(1), model_with(2))))
+    """
+    assert output(text) == "(1, 2)"
+
+
+def test_the_methods_of_a_processs_own_object_see_the_calls_variables(output):
+    text = """
+        __per_process__ = ["scorer"]
+
+        class Scorer:
+            def cut(self):
+                return CUT
+
+        scorer, score = Scorer(), dl.remote(lambda: scorer.cut())
+        for CUT in 1, 2:
+            print(dl.get(score.remote()), end=" ")
+    """
+    assert output(text) == "1 2"
+
+
+def test_a_large_function_is_sent_once_for_many_functions_in_its_arguments(output):
+    text = """
+        from drumline.runtime.tasks.remote import _Definable
+        TABLE, sizes, define = np.zeros(100_000), [], _Definable.define
+        _Definable.define = lambda *arguments: sizes.append(1) or define(*arguments)
+        for at in range(10):
+            exec(f"def metric{at}(): return {at}")
+        measure = dl.remote(lambda metric: TABLE[0] + metric())
+        print(sum(dl.get([measure.remote(globals()[f"metric{at % 10}"]) for at in range(50)])), len(sizes))
+    """
+    assert output(text) == "225.0 10"

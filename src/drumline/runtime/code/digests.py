@@ -1,7 +1,7 @@
 """Digests of the script's variables, one by one, by which a change can be named."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from types import FunctionType
 from typing import Any
 
@@ -11,7 +11,8 @@ from drumline.runtime.code import namespace
 from drumline.runtime.code.code_names import READS_GLOBAL, names_used
 from drumline.runtime.code.serialization import CodePickler, noting_code, noting_refs
 
-Digests = dict[str, str]  # By a variable's name, or a class's and its attribute's.
+Key = tuple[str, str]  # A variable's name twice, or a class's id and the full name of its attribute.
+Digests = dict[Key, str]
 
 
 class _Digester(CodePickler):
@@ -24,13 +25,13 @@ class _Digester(CodePickler):
         self.hash.update(data)
 
     def reducer_override(self, obj: Any) -> Any:
-        """The script's definitions count by name, since what they use has digests of its own."""
+        """The script's definitions count without their variables, which have digests of its own."""
         is_code = type(obj) is FunctionType or issubclass(type(obj), type)
         if is_code and obj.__module__ == "__main__":
             if type(obj) is not FunctionType:
-                return str, (obj.__qualname__,)
+                return str, (namespace.id_of(obj),)
             cells = [each.cell_contents for each in obj.__closure__ or ()]
-            return tuple, ([obj.__qualname__, obj.__code__.co_code, obj.__defaults__, cells],)
+            return tuple, ([obj.__code__, obj.__defaults__, obj.__kwdefaults__, vars(obj), cells],)
         return super().reducer_override(obj)
 
 
@@ -46,31 +47,42 @@ def digest(value: object) -> str:
     return ""
 
 
-def globals_of(code: Iterable[Any]) -> dict[str, Any]:
+def globals_of(code: Iterable[Any]) -> dict[Key, Any]:
     """Those that the script's functions among the code read, but for each process's own."""
     return {
-        name: each.__globals__[name]
+        (name, name): each.__globals__.get(name, NotImplemented)
         for each in code
         if type(each) is FunctionType and namespace.is_scripts(each)
         for name in names_used(each.__code__, READS_GLOBAL)
-        if name in each.__globals__ and name not in each.__globals__.get("__per_process__", ())
+        if name not in each.__globals__.get("__per_process__", ())
     }
 
 
-def attributes_of(code: Iterable[Any]) -> dict[str, Any]:
+def attributes_of(code: Iterable[Any]) -> dict[Key, Any]:
     """Those of the script's classes among the code, but for what Python and libraries keep there."""
-    return {
-        f"{each.__qualname__}.{name}": value
-        for each in code
-        if issubclass(type(each), type) and each.__module__ == "__main__"
-        for name, value in vars(each).items()
-        if not (name[0] == name[-1] == "_" or name == "_abc_impl")
-    }
+    found: dict[Key, Any] = {}
+    for cls in (each for each in code if issubclass(type(each), type) and each.__module__ == "__main__"):
+        members = {name: _own(vars(each)) for name, each in namespace.members_of(cls).items()}
+        own = _own(vars(cls)) | members | {"": None}  # That one tells that the class is among them.
+        listed = vars(cls).get("__per_process__", ())
+        found |= {namespace.key_of(cls, name): each for name, each in own.items() if name not in listed}
+    return found
 
 
-def digests_of(values: dict[str, Any]) -> Digests:
-    return {name: digest(value) for name, value in values.items()}
+def _own(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    named = attributes.items()
+    return {name: each for name, each in named if not (name[0] == name[-1] == "_" or name == "_abc_impl")}
 
 
-def changed_since(then: Digests, now: Digests) -> list[str]:
-    return [name for name, each in then.items() if now.get(name, each) != each]
+def digests_of(values: dict[Key, Any]) -> Digests:
+    return {key: digest(value) for key, value in values.items()}
+
+
+def of_variables(code: list[Any]) -> Digests:
+    return digests_of(globals_of(code) | attributes_of(code))
+
+
+def changed_since(then: Digests, now: Digests) -> list[Key]:
+    """Among the variables and the classes that both have."""
+    shared = {owner for owner, _ in then} & {owner for owner, _ in now}
+    return [key for key in then | now if key[0] in shared and then.get(key) != now.get(key)]

@@ -7,6 +7,7 @@ import xxhash
 
 from drumline.protocol.store_messages import Keep
 from drumline.protocol.types import NodeInfo
+from drumline.runtime.code.serialization import Vet
 from drumline.runtime.context import current_worker
 from drumline.runtime.tasks.client import Client
 from drumline.runtime.tasks.messages import Stored, Value
@@ -16,10 +17,15 @@ from drumline.storage.object_client import Store
 
 
 def write_value(
-    client: Client | None, obj: object, what: str, inline_bytes: int = INLINE_BYTES, rebuildable: bool = False
+    client: Client | None,
+    obj: object,
+    what: str,
+    inline_bytes: int = INLINE_BYTES,
+    rebuildable: bool = False,
+    vet: Vet | None = None,
 ) -> tuple[Value, list[ObjectRef[Any]]]:
     """Also return the refs inside, which must outlive the sending of the value."""
-    chunks, refs = pack_with_refs(obj, what)
+    chunks, refs = pack_with_refs(obj, what, vet)
     ids = tuple(ref.id for ref in refs) if refs else ()
     if sum(map(len, chunks)) <= inline_bytes:
         return Value(b"".join(chunks), ids), refs

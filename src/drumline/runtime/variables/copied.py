@@ -6,16 +6,21 @@ import os
 import sys
 import weakref
 from collections.abc import Callable, Collection, Iterator
+from functools import partial
+from itertools import islice
 from types import BuiltinMethodType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from drumline.errors import PicklingError
 from drumline.runtime.code import digests, namespace, serialization
 from drumline.runtime.code.code_names import READS_GLOBAL, names_used
+from drumline.runtime.context import in_worker
 from drumline.runtime.variables.declarations import PER_PROCESS, SENT, is_sent, line_for
-from drumline.runtime.variables.own import is_generator, is_open_file, parts_of
-from drumline.runtime.variables.pickling import is_librarys_own
+from drumline.runtime.variables.own import SCALARS, is_generator, is_open_file, parts_of
+from drumline.runtime.variables.pickling import Variable, is_librarys_own, pickle_of
+from drumline.runtime.variables.watch import Look, Watched
 
+_MOST_PARTS = 1000  # Of a value's variable, that are searched for a generator at each load.
 _DRAWN = (
     "this call has drawn from the script's random generator in {name}. Every call begins with the same copy "
     "of that, so all would get the same numbers. Pass each call a seed, and make a generator of it there. If "
@@ -40,7 +45,7 @@ class Copied(NamedTuple):
 
 
 in_call: list[tuple[Copied, str]] = []  # Of the present call, each with its digest as it arrived.
-_of_values: dict[int, Callable[[], object]] = {}  # Checks of the functions that have come as values.
+_of_values: dict[int, list["_Variable"]] = {}  # By the id of each function that has come as a value.
 _refusals: list[str] = []
 
 
@@ -70,7 +75,8 @@ def _is_special(value: Any) -> bool:
 
 
 def _variables_of(code: list[Any]) -> Iterator[tuple[str, Any]]:
-    yield from (digests.globals_of(code) | digests.attributes_of(code)).items()
+    named = digests.globals_of(code) | digests.attributes_of(code)
+    yield from ((name, value) for (_, name), value in named.items())
     for each in (each for each in code if type(each) is FunctionType and namespace.is_scripts(each)):
         cells = zip(each.__code__.co_freevars, each.__closure__ or (), strict=True)
         yield from ((name, gc.get_referents(cell)) for name, cell in cells)  # It may be empty.
@@ -84,7 +90,7 @@ def _parts_of(whole: Any) -> Iterator[Any]:
             seen.add(id(each))
             yield each
             pending += [each.__self__] if type(each) in (MethodType, BuiltinMethodType) else ()
-            pending += (parts_of(each) or {}).values()
+            pending += (part for part in (parts_of(each) or {}).values() if type(part) not in SCALARS)
 
 
 def with_copies(code: Any, copies: list[Copied]) -> Any:
@@ -92,23 +98,49 @@ def with_copies(code: Any, copies: list[Copied]) -> Any:
     return code
 
 
+class _Variable:
+    """The copy that a function has brought. Later looks are quick, since an actor takes one at each call."""
+
+    def __init__(self, function: FunctionType, name: str) -> None:
+        self._space, self._name, self._function = function.__globals__, name, function.__qualname__
+        self._first: str | None = digests.digest(self._space[name])
+        self._quick: Watched | None = None
+
+    def check(self, is_last: bool = False) -> None:
+        value = self._space.get(self._name)
+        if (
+            self._quick
+            and self._quick.value is value
+            and not (is_last or self._quick.has_changed(Look.QUICK))
+        ):
+            return
+        if self._first not in (None, digests.digest(value)):
+            line, self._first = line_for(namespace.variables(), SENT, self._name), None
+            _refusals.append(_RETURNED.format(function=self._function, name=self._name, line=line))
+        if not is_last:
+            self._quick = Watched(self._name, value, partial(pickle_of, [Variable("", ("",), value)], {}))
+
+
 def _guard_value(function: FunctionType) -> None:
     """It is checked when it is dropped, and whenever this process's work is about to count."""
     space, known = function.__globals__, namespace.variables()
-    names = names_used(function.__code__, (*READS_GLOBAL, "STORE_GLOBAL"))
-    names = [name for name in names if name in space and namespace.is_in_use(name)]
-    names = [name for name in names if not (is_sent(known, name) or name in known.get(PER_PROCESS, ()))]
-    if not (first := {name: digests.digest(space[name]) for name in names}):
-        return
-    key, title = id(function), function.__qualname__
+    names = dict.fromkeys(names_used(function.__code__, (*READS_GLOBAL, "STORE_GLOBAL")))
+    undeclared = [
+        e for e in names if e in space and not (is_sent(known, e) or e in known.get(PER_PROCESS, ()))
+    ]
+    for name in undeclared if in_worker() else ():
+        for part in islice(_parts_of(space[name]), _MOST_PARTS):
+            if is_generator(type(part)):
+                refusal = _DRAWN.format(name=name, line=line_for(known, SENT, name))
+                with_copies(None, [Copied(part, refusal, True)])
+    if variables := [_Variable(function, name) for name in undeclared if namespace.is_in_use(name)]:
+        _of_values[id(function)] = variables
+        weakref.finalize(function, _check_dropped, id(function)).atexit = False
 
-    def check() -> None:
-        for name in digests.changed_since(first, {name: digests.digest(space.get(name)) for name in first}):
-            _refusals.append(_RETURNED.format(function=title, name=name, line=line_for(known, SENT, name)))
-            del first[name]
 
-    _of_values[key] = check
-    weakref.finalize(function, lambda: _of_values.pop(key, lambda: None)()).atexit = False
+def _check_dropped(key: int) -> None:
+    for each in _of_values.pop(key, ()):
+        each.check(is_last=True)
 
 
 serialization.on_copied_function.append(_guard_value)
@@ -119,8 +151,9 @@ def refuse_changes(may_draw: bool = True) -> None:
     for each, first in in_call:
         if not (may_draw and each.is_generator) and digests.digest(each.value) != first:
             raise PicklingError(each.refusal)
-    for check in list(_of_values.values()) if _of_values else ():
-        check()
+    for variables in list(_of_values.values()) if _of_values else ():
+        for variable in variables:
+            variable.check()
     if _refusals:
         refusal = _refusals[0]
         _refusals.clear()
