@@ -15,13 +15,13 @@ A first patch for those rules changed two kinds of program in silence, and left 
 | Case | What was done |
 |---|---|
 | A sweep sets `Config.rate` before each `dl.put(Config())` | Refused. 0.8.0 froze the class in the value, and plain Python gives the last rate to all, so either answer is wrong for someone. A global that a method reads follows the call, since that was the bug |
-| An actor and its argument's methods use one variable, which the caller changes | Refused. A method's arguments bring a definition with a digest of each variable, which the actor compares with those that it was given |
-| Only the argument's code uses it | It gets the caller's new value, and what the actor has changed stays |
+| An actor and its argument's methods use one variable, which the caller changes | Refused. A method's arguments bring a definition, whose variables the actor compares with those that it was given |
+| Only the argument's code uses it | It comes anew with each call, as for a task. Keeping it until the caller changed it missed a reset to an equal value |
 | A returned function changes its copy of a variable | Refused. Joining it to the receiver's variables lost what a task had fitted into a global. Joining only equal values would change a sweep over a dict in silence. Frozen lists and dicts would miss nested and other objects |
 | `__subclasses__`, and the members of the script's enums | Sent. Subclasses go along only if the user's code has that word, since one may be large or unpicklable |
 | Writes to the script's `np.memmap` | Refused. Reopening the file would fail on hosts that lack it, also for programs that only read |
 
-Only a step that takes results is stored with all of the script's small classes. Otherwise every step would import PyTorch if one of them is a layer.
+Only a step that takes results is stored with the script's small classes, and only with those that derive from no library's. Otherwise every step would import PyTorch if one of them is a layer.
 
 cloudpickle's table of classes is replaced by an object that picks a table by a context variable. Swapping its contents, as the first patch did, showed a stored call's classes to other threads. Polars pickles an expression's function with cloudpickle itself, so a table of our own would not do.
 

@@ -80,7 +80,7 @@ def keep_one_disk(record):
 
 
 def seek(record, after_s, found):
-    at = record["keep asked"][0]["time"] + after_s
+    at = min(each["time"] for each in record["keep asked"]) + after_s
     record["name sought"].append(record["name sought"][0] | {"asked": at, "time": at, "found": found})
 
 

@@ -273,3 +273,55 @@ def test_a_large_function_is_sent_once_for_many_functions_in_its_arguments(outpu
         print(sum(dl.get([measure.remote(globals()[f"metric{at % 10}"]) for at in range(50)])), len(sizes))
     """
     assert output(text) == "225.0 10"
+
+
+def test_what_only_an_actors_argument_uses_is_as_its_call_has_it(output, shared_cluster):
+    shared_cluster.write("__sent__, CONFIG = ['CONFIG'], {}", "options.py")
+    text = """
+        import functools
+        from options import CONFIG
+        STOPS = {"lines": set("abcdefghijklmnopqrstuvwxyz")}
+        table = functools.cache(lambda: CONFIG["rate"])
+
+        class Judge:
+            def ask(self, trial):
+                return STOPS and trial()
+
+        def main():
+            class Trial:
+                def __call__(self):
+                    LOSSES.append(rate)
+                    return STOPS and (LOSSES, table(), self.rate)
+
+            judge = dl.remote(Judge).remote()
+            for rate in 1, 2:
+                Trial.rate = CONFIG["rate"] = rate
+                print(*dl.get(judge.ask.remote(Trial())), end=", ")
+            dl.get(dl.remote(lambda: dl.get(judge.ask.remote(Trial()))).remote())
+
+        LOSSES = []
+        main()
+    """
+    assert output(text) == "[1] 1 1, [2] 2 2,"
+
+
+def test_the_pickles_of_polars_and_of_a_gang_replace_no_method(output):
+    text = """
+        import polars as pl
+        RATES = [1]
+
+        class Tariff:
+            def price(self):
+                return RATES[0]
+
+        def fit(gang):
+            tariff, RATES[0] = gang.broadcast(Tariff()), 7
+            return tariff.price()
+
+        tariff = Tariff()
+        for RATES[0] in 1, 2:
+            prices = dl.range(1).select(pl.col("id").map_elements(lambda _: tariff.price(), pl.Int64))
+            print(prices.collect().item(), tariff.price(), end=" ")
+        print(dl.train(fit, workers=2).values)
+    """
+    assert output(text) == "1 1 2 2 [7, 7]"

@@ -64,7 +64,7 @@ def say(answer):
     try:
         print("ANSWER", answer())
     except dl.errors.PicklingError as error:
-        assert any(name in str(error) for name in ("Base.rate", "Model.rate")), error
+        assert any(name in str(error) for name in ("Base.rate", "Model.rate", "Unit.SECONDS")), error
         print("ANSWER refused")
 """
 # Each can be read, and be assigned.

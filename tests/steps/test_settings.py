@@ -79,7 +79,14 @@ def test_each_stored_call_has_the_folder_and_the_settings_of_its_own_round(night
     assert [night.ids(f"out{each}") for each in (101, 102, 201, 202)] == [[101], [102], [201], [202]]
 
 
-@pytest.mark.parametrize(("between", "code"), [("os.environ['ZONE'] = 'a'", 1), ("import sklearn", 0)])
+@pytest.mark.parametrize(
+    ("between", "code"),
+    [
+        ("os.environ['ZONE'] = 'a'", 1),
+        ("import sklearn", 0),
+        ("os.environ['ZONE'] = 'a'; del os.environ['ZONE']", 0),
+    ],
+)
 def test_the_calls_of_one_step_agree_on_what_it_has_assigned(night, between, code):
     night.write(f"""
         @dl.step
@@ -191,3 +198,32 @@ def test_a_step_has_the_subclasses_and_the_members_attributes_of_modules(night, 
         drift="import checks\nclass Drift(checks.Check): ...",
     )
     assert (run(), night.text()) == (0, str([(["Drift", "Own"], 50)] * 2))
+
+
+def test_a_step_does_not_make_its_scripts_subclasses_again(night):
+    night.write("""
+        UNITS = []
+
+        class Feature:
+            def __init_subclass__(cls, *, unit):
+                UNITS.append(unit)
+
+        class Km(Feature, unit="km"): ...
+
+        dl.step(lambda: Km(), name="feature")
+        dl.step(lambda feature: tally(text=UNITS), name="train")
+    """)
+    assert (night.submit(), night.text()) == (0, "['km']")
+
+
+def test_a_result_whose_methods_would_miss_what_its_step_has_fitted_is_refused(night):
+    night.write("""
+        WEIGHTS = {"slope": 0}
+
+        class Model:
+            def predict(self):
+                return WEIGHTS["slope"]
+
+        dl.step(lambda: WEIGHTS.update(slope=3) or Model().predict, name="train")
+    """)
+    assert night.submit() == 1 and "had changed WEIGHTS, which its class uses" in night.output

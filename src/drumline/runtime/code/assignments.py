@@ -21,6 +21,11 @@ class Changes(NamedTuple):
     def assigned(self) -> dict[str, str | None]:
         return {name: value for name, value in self.values.items() if name not in self.of_imports}
 
+    def differences(self, other: "Changes") -> set[str]:
+        """For two of this process."""
+        first, own, others = _first(), self.assigned(), other.assigned()
+        return {name for name in own | others if (first | own).get(name) != (first | others).get(name)}
+
 
 _is_of_import: dict[str, bool] = {}  # By each variable that has been assigned.
 

@@ -24,6 +24,10 @@ class _Digester(CodePickler):
     def write(self, data: bytes) -> None:
         self.hash.update(data)
 
+    def persistent_id(self, obj: Any) -> Any:
+        """A set's order follows its history, and the process's hash seed."""
+        return sorted(map(digest, obj)) if type(obj) is set or type(obj) is frozenset else None
+
     def reducer_override(self, obj: Any) -> Any:
         """The script's definitions count without their variables, which have digests of its own."""
         is_code = type(obj) is FunctionType or issubclass(type(obj), type)
@@ -37,8 +41,6 @@ class _Digester(CodePickler):
 
 def digest(value: object) -> str:
     """Empty for what cannot be pickled."""
-    if isinstance(value, set | frozenset):  # Its order follows the process's hash seed.
-        value = sorted(map(digest, value))
     with noting_refs(), noting_code():
         for is_fast in True, False:  # A cycle needs the memo.
             with contextlib.suppress(Exception):
@@ -63,7 +65,8 @@ def attributes_of(code: Iterable[Any]) -> dict[Key, Any]:
     found: dict[Key, Any] = {}
     for cls in (each for each in code if issubclass(type(each), type) and each.__module__ == "__main__"):
         members = {name: _own(vars(each)) for name, each in namespace.members_of(cls).items()}
-        own = _own(vars(cls)) | members | {"": None}  # That one tells that the class is among them.
+        methods = {name: each for name, each in vars(cls).items() if type(each) is FunctionType}
+        own = _own(vars(cls)) | methods | members | {"": None}  # That one tells that the class is among them.
         listed = vars(cls).get("__per_process__", ())
         found |= {namespace.key_of(cls, name): each for name, each in own.items() if name not in listed}
     return found

@@ -68,7 +68,6 @@ class TaskSpec(_Compact, tag=1):
     place: tuple[int, ...] = ()  # Of the gang member from which it stems. See `place_of`.
     is_self_contained: bool = False  # It cannot reach the variables of the user's modules.
     memory: int = 0
-    variables: bytes = b""  # For an actor, digests of the script's. See `FreshStart.renew`.
     repeats: str = ""  # Why the code that made it may run again.
     renews: bool = False  # It is a method, and its `setting` is the definition of the code in its arguments.
 
