@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 
-TOP = "import enum, random\nimport numpy as np\nimport drumline as dl\n"
+TOP = "import enum, random\nfrom functools import partial\nimport numpy as np\nimport drumline as dl\n"
 
 
 @pytest.fixture
@@ -142,6 +142,7 @@ def test_a_task_has_the_subclasses_and_the_members_attributes(output):
     ("rng", "use"),
     [
         ("np.random.default_rng()", "dl.get(dl.remote(lambda: rng.random()).remote())"),
+        ("random.Random(1)", "dl.range(4).map_batches(partial(lambda r, e: e * r.random(), rng)).collect()"),
         ("random.Random(1)", "dl.get(dl.remote(lambda draw: draw()).remote(lambda: rng.random()))"),
         ("{'a': random.Random(1)}", "dl.get(dl.remote(lambda: rng['a'].random()).remote())"),
         ("np.random.RandomState(1).rand", "dl.range(4).map_batches(lambda rows: rows * rng()).collect()"),

@@ -156,7 +156,11 @@ class _Process:
     def _run_program(self, kept: tuple[str, ...]) -> None:
         is_repeatable = bool(os.environ.get(REPEATABLE_VARIABLE))
         fields: dict[str, Any] = {"files": self._try.files, "kept": kept, "is_repeatable": is_repeatable}
-        self._serve(self._log.add("program", try_=self._try.id, asker=self._try.asker, pins=not is_repeatable, **fields))
+        self._serve(
+            self._log.add(
+                "program", try_=self._try.id, asker=self._try.asker, pins=not is_repeatable, **fields
+            )
+        )
         effects.set_repeats("the script's top is repeatable" if is_repeatable else "")
         try:
             code = compile(self._script.read_bytes(), self._script, "exec", dont_inherit=True)

@@ -7,7 +7,7 @@ import sys
 import weakref
 from collections.abc import Callable, Collection, Iterator
 from functools import partial
-from itertools import islice
+from itertools import islice, takewhile
 from types import BuiltinMethodType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -55,7 +55,8 @@ def among(code: list[Any], objects: Collection[Any], is_lent: Callable[[Any], bo
     wanted = {id(each) for each in objects if type(each) in kinds and _is_special(each) and not is_lent(each)}
     found: dict[int, Copied] = {}
     space = next((e.__globals__ for e in code if type(e) is FunctionType and namespace.is_scripts(e)), {})
-    for name, value in _variables_of(code) if wanted else ():
+    space = space or namespace.variables()
+    for name, value in _variables_of(code, lambda: wanted <= found.keys()) if wanted else ():
         for part in (each for each in _parts_of(value) if id(each) in wanted):
             if not is_generator(type(part)):
                 found[id(part)] = Copied(part, _MAPPED.format(name=name), False)
@@ -74,13 +75,15 @@ def _is_special(value: Any) -> bool:
     return is_open_file(value) and value.flags.writeable and getattr(value, "mode", "") != "c"
 
 
-def _variables_of(code: list[Any]) -> Iterator[tuple[str, Any]]:
+def _variables_of(code: list[Any], has_all: Callable[[], bool]) -> Iterator[tuple[str, Any]]:
     named = digests.globals_of(code) | digests.attributes_of(code)
     yield from ((name, value) for (_, name), value in named.items())
     for each in (each for each in code if type(each) is FunctionType and namespace.is_scripts(each)):
         cells = zip(each.__code__.co_freevars, each.__closure__ or (), strict=True)
         yield from ((name, gc.get_referents(cell)) for name, cell in cells)  # It may be empty.
         yield each.__name__, [each.__defaults__, each.__kwdefaults__]
+    # An object or a partial may hold one that no function names.
+    yield from takewhile(lambda _: not has_all(), list(namespace.variables().items()))
 
 
 def _parts_of(whole: Any) -> Iterator[Any]:
