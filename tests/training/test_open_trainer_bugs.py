@@ -1,6 +1,7 @@
 """Each shows a bug of the trainers that is still open."""
 
 import importlib.util
+from functools import partial
 
 import pytest
 
@@ -59,3 +60,69 @@ def test_a_tables_gradients_may_be_clipped(connected):
         return table.lookup([0]).item()
 
     assert dl.train(fit, dl.range(4), workers=1).values[0] == pytest.approx(-0.5, abs=0.02)
+
+
+@open_bug("without the hook, DDP counts the ranks equally")
+def test_plain_ddp_counts_a_short_batch_by_its_rows(connected):
+    def fit(gang):
+        import torch
+
+        dl.torch.init_process_group(gang)
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1))
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(8):
+                model(torch.tensor(batch["id"] ** 2.0).float()[:, None]).mean().backward()
+        return model.module.weight.grad.item()
+
+    assert dl.train(fit, dl.range(5), workers=2, shuffle=False).values[0] == pytest.approx(6)
+
+
+def fit_line(gang, callback, **options):
+    """Its second epoch begins better than the first, and is worse on the whole."""
+    import lightning
+    import torch
+
+    class Line(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.linear = torch.nn.Linear(4, 4)
+
+        def training_step(self, _):
+            self.log(
+                "score", [1.0, 1, 1, 0, 9, 9][self.global_step], on_step=False, on_epoch=True, batch_size=1
+            )
+            return self.linear(torch.ones(4)).sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), 0.1)
+
+    dl.lightning.Trainer(gang, 2, callbacks=[callback], **options).fit(Line())
+
+
+@open_bug("the code below the loop has replaced the file for a part of an epoch")
+def test_a_resume_keeps_lightnings_best_file(connected, tmp_path):
+    def fit(gang, steps):
+        import torch
+        from lightning.pytorch.callbacks import ModelCheckpoint
+
+        best = ModelCheckpoint(tmp_path, "best", monitor="score")
+        fit_line(gang, best, max_steps=steps, enable_checkpointing=True)
+        return [torch.load(each, weights_only=False)["global_step"] for each in tmp_path.glob("*.ckpt")]
+
+    train = partial(
+        dl.train, data=dl.range(6), workers=1, name="best", unchecked=[tmp_path], changed=["options"]
+    )
+    train(partial(fit, steps=4))
+    assert train(partial(fit, steps=6), resume=True).values == [[3]]
+
+
+@open_bug("the callback keeps its layers by their ids", dl.ResumeError)
+def test_a_run_with_pruning_resumes(connected):
+    def fit(gang, epochs):
+        from lightning.pytorch.callbacks import ModelPruning
+
+        fit_line(gang, ModelPruning("l1_unstructured", amount=0.1), max_epochs=epochs)
+
+    train = partial(dl.train, data=dl.range(6), workers=1, name="pruned", changed=["options"])
+    train(partial(fit, epochs=1))
+    assert train(partial(fit, epochs=2), resume=True).steps == 6

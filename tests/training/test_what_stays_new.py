@@ -4,6 +4,7 @@ import contextlib
 import functools
 import importlib
 import os
+import pickle
 import sys
 import threading
 import time
@@ -16,6 +17,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.training.member.carried import mappings
 from drumline.training.member.set_up import declared, process
 from drumline.training.member.set_up.record import compare, record_of
 from tests.training.programs import crash_once_saved
@@ -212,6 +214,16 @@ def test_the_steady_clocks_go_on_from_a_machine_that_was_up_for_another_time(day
 
     result = train(fit, name := f"uptime {days}", 1)
     assert result.generations == 3 and result.values == [pytest.approx([0] * 4, abs=1)]
+
+
+def test_a_jump_of_the_time_of_day_does_not_move_them_on_one_machine():
+    first = process.this_process([], 0, {})
+    assert process.continue_clocks(first._replace(clocks=(first.clocks[0] - 3600, first.clocks[1]))) == 0
+
+
+def test_a_restored_array_needs_no_look_at_the_memory_map(monkeypatch):
+    monkeypatch.setattr(mappings, "_line_for", None)
+    assert mappings.file_of(pickle.loads(pickle.dumps(np.ones(1), 5))) is None
 
 
 DRAWN = {

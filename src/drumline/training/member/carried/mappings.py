@@ -59,7 +59,8 @@ def _foreign_address(array: Any) -> int:
             root = root.base
         if isinstance(root, np.memmap) and root.mode == "w+" and root.filename:
             emptied.add(os.path.realpath(root.filename))
-        return int(array.ctypes.data) if array.size and not root.flags.owndata else 0
+        is_own = root.flags.owndata or type(getattr(root.base, "obj", root.base)) in (bytes, bytearray)
+        return int(array.ctypes.data) if array.size and not is_own else 0
     is_lazy = isinstance(array, (torch := sys.modules["torch"]).nn.parameter.UninitializedTensorMixin)
     if is_lazy or array.layout is not torch.strided or not array.is_cpu or array.is_nested:
         return 0

@@ -9,6 +9,7 @@ import timeit
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
+from drumline.system.linux import machine_name
 from drumline.training.member.carried.mappings import is_address
 
 STEADY_CLOCKS = "monotonic", "perf_counter", "monotonic_ns", "perf_counter_ns"
@@ -22,6 +23,8 @@ class Process(NamedTuple):
     pid: int
     files: list[int]  # The descriptors that set-up has opened, also of sockets and pipes.
     addresses: list[int]  # Those among set-up's integers.
+    boot: str = ""  # Its machine's. New in format 8, as is the next.
+    offset_s: float = 0  # Of its steady clock from that machine's.
 
     @classmethod
     def in_record(cls, made: Mapping[str, Any]) -> "Process":
@@ -44,7 +47,8 @@ def this_process(made: Iterable[object], clock_offset_s: float, earlier: Mapping
     """`earlier` has the descriptors from before set-up."""
     files = [fd for fd, target in descriptors().items() if earlier.get(fd) != target]
     addresses = [each for each in made if type(each) is int and is_address(each)]
-    return Process((time.time(), time.monotonic() + clock_offset_s), os.getpid(), files, addresses)
+    clocks = time.time(), time.monotonic() + clock_offset_s
+    return Process(clocks, os.getpid(), files, addresses, machine_name(), clock_offset_s)
 
 
 def handle_among(values: tuple[Any, Any], first: Process, now: Process) -> str | None:
@@ -62,6 +66,8 @@ def continue_clocks(first: Process) -> float:
     """Make the steady clocks go on from that process's, whose readings come back. Returns their offset."""
     then, steady = first.clocks
     offset_s = steady + max(time.time() - then, 0) - time.monotonic()
+    if first.boot == machine_name():  # Then a jump of the time of day moves nothing.
+        offset_s = first.offset_s
     if abs(offset_s) < _SAME_CLOCK_S:
         return 0
     for name in STEADY_CLOCKS:

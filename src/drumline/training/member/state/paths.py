@@ -104,10 +104,14 @@ def _entries(holder: Any) -> list[tuple[Any, Any]]:
 
 def _entry(holder: Any, key: Any) -> Any:
     """This runs in every step, so a container is not copied. No method of a subclass runs."""
-    cls = type(holder)
+    cls: Any = type(holder)
     if issubclass(cls, dict):
         return dict.get(holder, key)
     if issubclass(cls, list | tuple) and type(key) is int:
         base: Any = list if issubclass(cls, list) else tuple
         return base.__getitem__(holder, key) if 0 <= key < base.__len__(holder) else None
-    return contents(holder, kind_of(holder)).get(key)
+    kind = kind_of(holder)
+    is_plain = kind == "attributes" and cls.__dictoffset__ and cls.__getattribute__ is object.__getattribute__
+    if is_plain and key in holder.__dict__:
+        return holder.__dict__[key]
+    return contents(holder, kind).get(key)
