@@ -35,3 +35,5 @@ cloudpickle's table of classes is replaced by an object that picks a table by a 
 | Two tasks in turn that share a class | 789 | 254 |
 
 **Test of the kind.** `tests/steps/test_generated_scripts.py` runs seeded programs in one process, through tasks and through steps. `SCRIPT_SEEDS=12` passed. It showed one thing that stays, by rule 1: a returned function's copy of a list may be changed unrefused, if the receiving task knows that list only by another name.
+
+**Left open: a change to a value from `functools.cache` stays on its worker.** The task that loads the value may change it at once, so only a wrapper around the cached function could watch it. Clearing a changed cache would reset a cached generator or session in silence, and refusing would end programs whose client or tokenizer fills itself. Clearing every cache after each task would load the model for each. None was built.

@@ -29,3 +29,6 @@ A run whose validation shares a file with it now makes its scans again, 256 at a
 
 Making the materialized rows' scans again would close only the first, and would refuse a sound copy if their function does not repeat. A finished call, or a value that the step has collected, leaves no digest at all.
 The whole kind needs the ledger's digests in the job's log. Both cases are expected failures.
+
+**A design for that, not yet tried.** `ledger._own_digest` already checks an account's digests against a file whose inode differs. So a successor need only begin each account from the log, by path, size and time.
+The step's process would log its accounts with its `call` entry. The process that makes several calls would log new ones before each call's end, and before `BlockStream.record` first chooses `FILES_READ`.

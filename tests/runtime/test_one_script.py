@@ -326,3 +326,67 @@ def test_the_pickles_of_polars_and_of_a_gang_replace_no_method(output):
         print(dl.train(fit, workers=2).values)
     """
     assert output(text) == "1 1 2 2 [7, 7]"
+
+
+def test_an_expressions_function_cannot_draw_from_the_scripts_generator(output):
+    text = """
+        import polars as pl
+        rng = np.random.default_rng(0)
+        dl.range(4).select(pl.col("id").map_elements(lambda _: rng.random(), pl.Float64)).collect()
+    """
+    assert "drawn from the script's random generator in rng" in output(text, code=1)
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("a cache's values are not watched")
+def test_a_tasks_change_to_a_cached_model_ends_with_it(output):
+    text = """
+        import functools
+        load = functools.cache(lambda: [])
+        tune = dl.remote(lambda: load().append(1) or len(load()))
+        print({dl.get(tune.remote()) for _ in range(20)})
+    """
+    assert output(text) == "{1}"
+
+
+@open_bug("a cache travels empty")
+def test_a_task_has_what_the_script_has_cached(output):
+    text = """
+        import functools, uuid
+        run_id = functools.cache(lambda: uuid.uuid4())
+        print(run_id() == dl.get(dl.remote(lambda: run_id()).remote()))
+    """
+    assert output(text) == "True"
+
+
+@open_bug("new code in the arguments makes a new definition, with empty caches")
+def test_a_cache_outlasts_tasks_that_are_given_other_functions(output):
+    text = """
+        import functools, os
+        load = functools.cache(lambda: os.urandom(8))
+        measure = dl.remote(lambda metric: (os.getpid(), load()))
+        for at in range(20):
+            exec(f"def metric{at}(): ...")
+        loads = {dl.get(measure.remote(globals()[f"metric{at}"])) for at in range(20)}
+        print(len(loads) == len(dict(loads)))
+    """
+    assert output(text) == "True"
+
+
+@open_bug("a ref takes along all classes of its task")
+def test_a_ref_to_a_number_takes_no_class_along(output):
+    text = """
+        import threading
+
+        class Model:
+            lock = None
+
+        number = dl.remote(lambda: Model() and 1).remote()
+        dl.get(number)
+        Model.lock = threading.Lock()
+        print(dl.get(dl.remote(lambda given: given).remote(number)))
+    """
+    assert output(text) == "1"

@@ -61,3 +61,17 @@ def test_a_job_fails_if_its_folder_is_gone(night):
     """)
     assert night.submit() == 1
     assert f"lacks the working folder {night.folder / 'work'}" in night.output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the folder goes with the failed job")
+def test_a_retry_makes_a_call_that_reads_its_steps_temporary_folder(night):
+    night.write("""
+        import tempfile
+
+        @dl.step(repeatable=True)
+        def load():
+            (file := Path(tempfile.gettempdir(), "new.csv")).write_text("id\\n1\\n")
+            rows = dl.read_csv(file).map_batches(lambda rows: 1 / (not first_time("failed")) and rows)
+            return dl.later(rows.write_parquet, "loaded")
+    """)
+    assert (night.submit(), night.submit()) == (1, 0)

@@ -6,10 +6,12 @@ import os
 import sys
 import weakref
 from collections.abc import Callable, Collection, Iterator
-from functools import partial
+from functools import cache, partial, wraps
 from itertools import islice, takewhile
 from types import BuiltinMethodType, FunctionType, MethodType
 from typing import Any, NamedTuple
+
+from cloudpickle import cloudpickle
 
 from drumline.errors import PicklingError
 from drumline.runtime.code import digests, namespace, serialization
@@ -25,6 +27,10 @@ _DRAWN = (
     "this call has drawn from the script's random generator in {name}. Every call begins with the same copy "
     "of that, so all would get the same numbers. Pass each call a seed, and make a generator of it there. If "
     "calls are to begin alike, or seed it themselves, put {line} in your script"
+)
+_DRAWN_IN_EXPRESSION = (
+    "an expression's function has drawn from the script's random generator in {name}. Every worker begins "
+    "with the same copy of that, so the numbers would repeat. Make a generator in the function, from the row"
 )
 _MAPPED = (
     "this call has written to the script's memory map in {name}, but has only a copy of its contents. Open "
@@ -132,13 +138,30 @@ def _guard_value(function: FunctionType) -> None:
         e for e in names if e in space and not (is_sent(known, e) or e in known.get(PER_PROCESS, ()))
     ]
     for name in undeclared if in_worker() else ():
-        for part in islice(_parts_of(space[name]), _MOST_PARTS):
-            if is_generator(type(part)):
-                refusal = _DRAWN.format(name=name, line=line_for(known, SENT, name))
-                with_copies(None, [Copied(part, refusal, True)])
+        _guard_generators(space[name], _DRAWN.format(name=name, line=line_for(known, SENT, name)))
     if variables := [_Variable(function, name) for name in undeclared if namespace.is_in_use(name)]:
         _of_values[id(function)] = variables
         weakref.finalize(function, _check_dropped, id(function)).atexit = False
+
+
+def _guard_generators(value: object, refusal: str) -> None:
+    generators = (each for each in islice(_parts_of(value), _MOST_PARTS) if is_generator(type(each)))
+    with_copies(None, [Copied(each, refusal, True) for each in generators if not is_librarys_own(each)])
+
+
+@cache
+def guard_expressions() -> None:
+    """In an executor. Polars pickles an expression's function by itself, so no call's pickle shows that."""
+    fill = cloudpickle._function_setstate
+
+    @wraps(fill)
+    def guarding(function: FunctionType, state: Any) -> None:
+        given = state[1]["__globals__"]
+        fill(function, state)
+        for name, value in given.items() if function.__module__ == "__main__" else ():
+            _guard_generators(value, _DRAWN_IN_EXPRESSION.format(name=name))
+
+    cloudpickle._function_setstate = guarding
 
 
 def _check_dropped(key: int) -> None:
