@@ -79,3 +79,9 @@ def test_a_read_that_no_written_row_rests_on_refuses_nothing(table, rival):
     rival(1)
     put(dl.read_parquet(table).unique(), table)
     assert dl.read_parquet(table).collect()["id"].to_list() == [100, 100]
+
+
+@pytest.mark.parametrize("odd", ["day=2.tmp", "archive/day=2"])
+def test_a_file_that_the_read_left_out_is_no_change(table, odd):
+    pl.select(id=pl.lit(7, pl.Int64)).write_parquet(table / odd / "a.parquet", mkdir=True)
+    put(dl.read_parquet(table if odd.endswith("tmp") else table / "day=2").collect(), table)

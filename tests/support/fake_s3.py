@@ -63,9 +63,6 @@ class _Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
 
-    def version_string(self):
-        return self.server.s3.name
-
     def setup(self):
         super().setup()
         self.server.connections.append(self.connection)
@@ -191,7 +188,9 @@ class _Handler(BaseHTTPRequestHandler):
     def reply(self, status, body="", headers=None):
         body = body.encode() if isinstance(body, str) else body
         self.send_response_only(status)
-        for name, value in ({"Content-Length": len(body)} | (headers or {})).items():
+        for name, value in (
+            {"Content-Length": len(body), "Server": self.server.s3.name} | (headers or {})
+        ).items():
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(b"" if self.command == "HEAD" else body)

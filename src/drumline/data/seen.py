@@ -23,6 +23,7 @@ _MOST_FOLDERS, _LONGEST_WINDOW_BYTES = 1000, 16 << 10  # Beyond these, it counts
 class Read(NamedTuple):
     version: Any  # None if there was nothing to read.
     step: str
+    folders: tuple[str, ...] = WHOLE
 
 
 class Seen(NamedTuple):
@@ -32,8 +33,8 @@ class Seen(NamedTuple):
     def read(self, version: object, folders: Collection[str] = WHOLE, window: Window | None = None) -> None:
         # An executor's rows come from a plan, and a worker's import repeats the program's.
         if not (effects.is_executor or follower.is_importing):
-            pickled = pickle.dumps(window) if window else b""
-            self._note(_READ, version, folders, pickled if len(pickled) <= _LONGEST_WINDOW_BYTES else b"")
+            pickled = pickle.dumps(window) if window and is_noted_exactly(folders, window) else b""
+            self._note(_READ, version, folders, pickled)
 
     def wrote(self, version: object, folders: Collection[str] = WHOLE) -> None:
         self._note(_WROTE, version, folders)
@@ -63,7 +64,7 @@ class Seen(NamedTuple):
                 ended |= {each for each in folders if _is_within(each, own)}
                 continue
             for each in _within_window([e for e in folders if _may_overlap(e, own)], window):
-                reads[each] = [*(() if each in ended else reads[each]), Read(version, fact.step)]
+                reads[each] = [*(() if each in ended else reads[each]), Read(version, fact.step, own)]
                 ended.discard(each)
         return {name: [e for e in found if e.version is not None] or found for name, found in reads.items()}
 
@@ -72,6 +73,10 @@ class Seen(NamedTuple):
         noted = (fact.value for fact in facts.find(self.kind, self.key, with_redone=True))
         written = ((version, own) for deed, version, own, _ in noted if deed == _WROTE)
         return [version for version, own in written if folder is None or _is_within(folder, own)]
+
+
+def is_noted_exactly(folders: Collection[str], window: Window | None) -> bool:
+    return len(folders) <= _MOST_FOLDERS and len(pickle.dumps(window)) <= _LONGEST_WINDOW_BYTES
 
 
 def _is_within(folder: str, others: Iterable[str]) -> bool:

@@ -142,9 +142,15 @@ class Listing:
         return Survey(files, roots, [each for each in others if keys >= partition_of(each).keys()])
 
     def _look(
-        self, choice: Choice | None = None, searches: list[FolderSearch] | None = None
+        self,
+        choice: Choice | None = None,
+        searches: list[FolderSearch] | None = None,
+        late: set[str] | None = None,
     ) -> tuple[list[File], set[str], list[Loss]]:
-        """A survey gets the `searches` that were made, and need not know what a table lacks."""
+        """A survey gets the `searches` that were made, and need not know what a table lacks.
+
+        `late` gets the late copies that are left out.
+        """
         last: object = None
         markers: list[str] = []
 
@@ -167,6 +173,8 @@ class Listing:
                     note_missing(self.named[0])  # That there are no rows is also something to build on.
                 raise InputError(*error.args) from None
             strays, doubtful = search.late_copies()
+            if late is not None:
+                late |= strays
             void = strays | self._early_markers(set(search.markers) - strays, search.parts)
             files = [file for file in files if file.path not in void or file.path in self.named]
             doubts: object = (markers := [path for path in search.markers if path not in void])
@@ -192,8 +200,8 @@ class Listing:
                 if not (doubts := (any(signs) or is_overtaken or not files) and (signs, others)):
                     return files, roots, lost
                 if doubts == last:
-                    late = strays | doubtful
-                    self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in late})
+                    odd = strays | doubtful
+                    self._refuse_shortfalls({e.path: e for e in search.parts if e.path not in odd})
                     if complaint:
                         raise InputError(complaint)
                     if not (files or search.pruned):
@@ -260,10 +268,12 @@ class Listing:
     @making_lasting_objects()
     def pin(self, window: Window | None = None) -> bytes:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
-        files, roots, lost = self._look(window)
+        files, roots, lost = self._look(window, late=(late := set[str]()))
         pinned = encode_pins(files := window.files_among(files) if window else files)
         if all(each in roots or os.path.basename(each) in _ALL_FILES for each in self.named):
-            note_read([file.path for file in files], roots if roots == {*self.named} else (), window)
+            note_read(
+                [*(file.path for file in files), *late], roots if roots == {*self.named} else (), window
+            )
         self._earlier = self._known() if window else {}
         self._latest = pinned, files
         if lost or self.losses_at(pinned):

@@ -9,9 +9,10 @@ import xxhash
 
 from drumline.data.files.lost_partitions import table_of
 from drumline.data.files.partition_choice import Window, by_numbers
+from drumline.data.files.receipts import is_within
 from drumline.data.files.written_names import marked_by, tag_in
-from drumline.data.seen import WHOLE, Read, Seen
-from drumline.places.leftovers import is_leftover, is_partition
+from drumline.data.seen import WHOLE, Read, Seen, is_noted_exactly
+from drumline.places.leftovers import is_leftover
 
 # So that a job's log does not grow with its input. The last folders of a table are the likeliest to change.
 _MOST_FOLDERS, _MOST_TABLES = 2000, 16
@@ -35,7 +36,7 @@ def note_read(paths: Collection[str], whole: Collection[str], window: Window | N
         names = _by_folder(path[len(table) + 1 :] for path in paths if path.startswith(f"{table}/"))
         digests = {each: _digest(names[each]) for each in sorted(names, key=by_numbers)[-_MOST_FOLDERS:]}
         folders = [each[len(table) + 1 :] for each in whole if table_of(each) == table]
-        is_whole = bool(folders) and len(digests) == len(names)
+        is_whole = bool(folders) and len(digests) == len(names) and is_noted_exactly(folders, window)
         seen_of(table).read((digests, is_whole), folders or WHOLE, window)
 
 
@@ -51,7 +52,10 @@ def unseen_change(
     for folder, reads in sorted(seen.reads(others).items()):
         for read in reads:
             digests, is_whole = read.version or (dict[str, int](), True)
-            has_changed = (is_whole or folder in digests) and digests.get(folder, 0) != _digest(now[folder])
+            was_met = folder in digests or (
+                is_whole and any(is_within(f"/{folder}", f"/{e}".rstrip("/")) for e in read.folders)
+            )
+            has_changed = was_met and digests.get(folder, 0) != _digest(now[folder])
             if has_changed and (now[folder] or not seen.own(folder)):
                 return folder, read
     return None
@@ -63,7 +67,7 @@ def _by_folder(paths: Iterable[str]) -> defaultdict[str, list[str]]:
     for path in paths:
         names[dirname(path)].append(basename(path))
     for folder in list(names):
-        is_read = all(is_partition(each) or not is_leftover(each) for each in folder.split("/"))
+        is_read = not any(map(is_leftover, folder.split("/")))
         own = (name for name in names.pop(folder) if name.endswith(".parquet") and not is_leftover(name))
         if is_read and (kept := [name for name in own if not marked_by(f"/{name}")]):
             names[folder] = kept

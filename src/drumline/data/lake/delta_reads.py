@@ -30,7 +30,7 @@ class SeenTable:
 
     def reads(self, id: str, folders: Collection[str]) -> Iterator[Read]:
         """A read of no table, or of one that has been deleted since, is of version -1."""
-        for version, step in {read: 0 for each in self._seen.reads(folders).values() for read in each}:
+        for version, step, _ in {read: 0 for each in self._seen.reads(folders).values() for read in each}:
             table, number, store = version or ("", -1, self._store)
             if table == id or store == self._store:  # Two stores may have buckets of one name.
                 yield Read(number if table == id else -1, step)

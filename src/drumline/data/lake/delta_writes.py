@@ -258,7 +258,7 @@ class _Attempt:
         """Since the job's read, only its own commits and compactions may have touched these rows."""
         call, last, seen = self._call, self.newest.number, self._target.seen()
         reads = seen.reads(self.newest.id, self._folders()) if call.seen is None else [Read(call.seen, "")]
-        first, self._reader = min([*reads, Read(call.base, "")], key=lambda each: each.version)
+        first, self._reader, _ = min([*reads, Read(call.base, "")], key=lambda each: each.version)
         if first >= last:
             return
         own = {each for each in seen.own(self.newest.id) if first < each <= call.base}

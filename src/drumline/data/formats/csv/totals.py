@@ -25,23 +25,24 @@ def may_be_in(tail: bytes, syntax: CsvSyntax) -> bool:
 
 def found_in(chunks: Iterable[tuple[pl.DataFrame, Sequence[int]]], notation: Notation) -> RecordError | None:
     """In all of a file's rows, as texts and with their offsets. Only the first with such a label counts."""
-    sums, found, below = Counter[str](), None, 0
+    sums, totals, found, below = Counter[str](), dict[str, float](), None, 0
     for texts, starts in chunks:
+        numbers = {column.name: parse(column, pl.Float64, notation)[0] for column in texts}
         if found is None:
             labels = texts.select(pl.coalesce(pl.all().str.strip_chars().replace("", None))).to_series()
             at = next(iter(labels.str.contains(f"^{_LABEL}$").arg_true()), None)
-            numbers = {column.name: parse(column, pl.Float64, notation)[0] for column in texts}
             sums.update({name: each[:at].sum() for name, each in numbers.items()})
             if at is None:
                 continue
-            own = ((name, each[at]) for name, each in numbers.items())
-            if not (summed := [name for name, e in own if e and math.isclose(sums[name], e, rel_tol=1e-3)]):
-                return None
-            cause = (
-                f"{labels[at]!r} begins a row that holds the sum of {summed[0]!r}. Leave it out with "
-                f"comment_prefix={labels[at]!r}. To keep it, pass total_rows='keep'."
-            )
-            found, below = RecordError(int(starts[at]), cause), -at - 1
-        if (below := below + texts.height) > _ROWS_BELOW:
+            own = {name: each[at] for name, each in numbers.items()}
+            totals = {name: e for name, e in own.items() if e and math.isclose(sums[name], e, rel_tol=1e-3)}
+            found, below = (int(starts[at]), labels[at]), -at - 1
+            numbers = {name: each[at:] for name, each in numbers.items()}
+        totals = {name: each for name, each in totals.items() if (numbers[name] == each).all()}
+        if not totals or (below := below + texts.height) > _ROWS_BELOW:
             return None
-    return found
+    return found and RecordError(
+        found[0],
+        f"{found[1]!r} begins a row that holds the sum of {next(iter(totals))!r}. Leave it out with "
+        f"comment_prefix={found[1]!r}. To keep it, pass total_rows='keep'.",
+    )
