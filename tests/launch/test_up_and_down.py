@@ -183,3 +183,23 @@ def test_a_token_that_could_be_guessed_starts_nothing(make_cluster, token):
     )
     assert not list(cluster.dir.glob("run/*.pid"))
     cluster.cli("token", "--new"), cluster.cli("up", "--nodes=1")
+
+
+def test_a_token_that_is_given_is_written_nowhere(make_cluster):
+    cluster, token = make_cluster(up=False), "made-up-token-from-another-disk"
+    cluster.env["DRUMLINE_TOKEN"] = token
+    cluster.up(nodes=1, slots=1)
+    assert cluster.run(cluster.write("import drumline as dl; print(dl.range(5).count())")).stdout == "5\n"
+    assert cluster.cli("token").stdout.strip() == token
+    cluster.down(), cluster.up()
+    files = [path for path in cluster.dir.rglob("*") if path.is_file()]
+    assert not (cluster.dir / "token").exists() and not [
+        each for each in files if token.encode() in each.read_bytes()
+    ]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a disk that starts unattended opens for anyone"
+)
+def test_by_default_a_copy_of_the_folder_has_no_token(make_cluster):
+    assert not (make_cluster(nodes=1, slots=1).dir / "token").exists()

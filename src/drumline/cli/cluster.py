@@ -1,5 +1,6 @@
 """Commands that start, stop and repair a cluster."""
 
+import os
 from functools import partial
 from typing import Annotated
 
@@ -9,6 +10,7 @@ from drumline.cli.backup import sync_backup
 from drumline.cli.common import Dir, ask
 from drumline.cli.output import counted, printable, size
 from drumline.errors import Error
+from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.launch.local import LocalCluster, Sizing
@@ -42,7 +44,8 @@ def up(
     An option that is left out keeps the cluster's setting. A new cluster is sized to fit this host.
     """
     cluster = LocalCluster(ClusterFolder(dir))
-    shape = cluster.up(Sizing(nodes, slots, memory, controllers, zones=zones, stable=stable), backup)
+    token = "" if os.environ.get("DRUMLINE_ADDRESS") else given_token()  # That would be another cluster's.
+    shape = cluster.up(Sizing(nodes, slots, memory, controllers, zones=zones, stable=stable), backup, token)
     print(
         f"The cluster in {cluster.folder.path} is up: {counted(shape.nodes, 'node')} of "
         f"{counted(shape.slots, 'slot')} and {size(shape.store_capacity)}, "

@@ -95,7 +95,8 @@ def token(
             if is_running(folder):
                 raise LaunchError("the cluster is running. First stop it, with `drumline down`")
             folder.replace_token(prefix, given_token())
-        token = folder.ensure_token(prefix)
+        is_given = given_token() and folder.shape_file.exists() and not folder.token_file.exists()
+        token = given_token() if is_given else folder.ensure_token(prefix)
     if unencrypted and not opts_out(token.encode()):
         raise LaunchError(
             f"{folder.token_file} already holds a token that encrypts. To opt out, stop the cluster, "

@@ -71,4 +71,5 @@ def _endpoint_of(folder: ClusterFolder) -> Endpoint:
     if not any(Daemon.running_from(folder.pid_file(id)) for id in shape.controller_ids):
         why = "it was stopped" if folder.stopped_marker.exists() else "no controller is running"
         raise LaunchError(f"the cluster in {folder.path} is down ({why}): start it with {start}")
-    return Endpoint(shape.controllers, folder.read_token())
+    is_given = given_token() and not folder.token_file.exists()
+    return Endpoint(shape.controllers, given_token() if is_given else folder.read_token())

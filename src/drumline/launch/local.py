@@ -73,7 +73,7 @@ class LocalCluster:
         pid_files = self.folder.pid_file("*").parent.glob("*.pid")
         return {path.stem: daemon for path in pid_files if (daemon := Daemon.running_from(path))}
 
-    def up(self, sizing: Sizing, backup: str | None = None) -> Shape:
+    def up(self, sizing: Sizing, backup: str | None = None, token: str = "") -> Shape:
         """Start whichever processes are down, on what is left of their disks, and wait until they serve.
 
         A `backup` of None keeps the cluster's setting.
@@ -93,7 +93,8 @@ class LocalCluster:
                 shape = replace(shape, backup=place)
             if len(shape.controllers) > 1:
                 find_etcd()
-            token = self.folder.read_token() if before else self.folder.ensure_token()
+            if self.folder.token_file.exists() or not token:  # One that is given stays off this disk.
+                token = self.folder.read_token() if before else self.folder.ensure_token()
             if shape != before:
                 self.folder.write_shape(shape)
             self.folder.stopped_marker.unlink(missing_ok=True)
