@@ -35,6 +35,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Series: nights in order](series.md)
 - [Rows that outlive their job](kept-rows.md)
 - [Which old runs resume](old-runs.md)
+- [One script in each process](one-script.md)
 
 ## Reading files
 
@@ -94,6 +95,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Who holds a store's memory](who-holds-store-memory.md)
 - [Checksums in spill files](spill-checksums.md)
 - [Freeing what is spent](room.md)
+- [One account of room](account-of-room.md)
 - [Keeping map outputs, or a second copy of the feature rows](map-outputs-or-second-copy.md)
 
 ## Rows for training
@@ -165,7 +167,8 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Ranks hold one model](one-model.md)
 - [Files that lost steps wrote](own-logs.md), [in part](#partly-replaced)
 - [A loop may read a file or change it](loop-files.md)
-- [Edits that no code of the loop names](edits-that-libraries-read.md)
+- [A tracked name is the ways to its object](tracked-names.md)
+- [In a resume, every difference of set-up is an edit](every-difference.md)
 - [Secrets in set-up's variables](secrets-of-set-up.md)
 - [A value of set-up is its first one, or is declared](declared-set-up.md)
 
@@ -193,6 +196,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 ## Writes and stored calls
 
 - [Committing a write](commits.md)
+- [Which commits a write may undo](seen-versions.md)
 - [Naming partitions, to replace them and to miss them](named-partitions.md)
 - [Copying a file into S3 once at most](single-copies.md)
 - [Receipts, and one ledger of writes](receipts.md), [in part](#partly-replaced)
@@ -222,6 +226,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Records on etcd: who leads, and who may vote](controller-records.md)
 - [Old records whose newer checkpoint is on nodes that they do not wait for](old-records.md)
 - [What a restarted leader may answer](doubt-holds-back-resumes.md)
+- [What a controller does in one turn](bounded-turns.md)
 
 ## Nodes and links
 
@@ -282,6 +287,7 @@ The code of these is gone. Read them to learn why the design lost.
 | [A simpler rule for such flags, and why it lost](simpler-rules-for-flags.md) | [Changed variables are declared](declared-variables.md) |
 | [A missed set-up is found by its values](set-ups-by-their-values.md) | [Changed variables are declared](declared-variables.md) |
 | [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md) | [Changed variables are declared](declared-variables.md) |
+| [Edits that no code of the loop names](edits-that-libraries-read.md) | [Every difference is an edit](every-difference.md) |
 | [One epoch over rows that are sorted by label](sorted-labels.md) | [All rows are scattered](scattering.md) |
 | [Keeping the sides of a random split disjoint](random-split.md) | Rows are [split by their values](split-by-values.md) |
 
