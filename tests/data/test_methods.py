@@ -302,7 +302,7 @@ def test_overwriting_removes_the_rows_of_partitions_that_are_gone(tmp_path):
     with pytest.raises(dl.PlanError, match="already has files"):
         rows.write_parquet(tmp_path, partition_by="key")
     with pytest.raises(dl.PlanError, match="longer than 255 bytes"):
-        rows.with_columns(key=pl.lit("é" * 50)).write_parquet(tmp_path, partition_by="key", overwrite=True)
+        rows.with_columns(key=pl.lit("é" * 130)).write_parquet(tmp_path, partition_by="key", overwrite=True)
     dl.read_parquet(tmp_path).filter(key=1).write_parquet(tmp_path, partition_by="key", overwrite=True)
     assert sorted(ids(dl.read_parquet(tmp_path))) == [1, 5, 9, 13, 17]
     rows.filter(False).write_parquet(tmp_path, partition_by="key", overwrite=True)

@@ -9,8 +9,9 @@ import polars as pl
 
 from drumline.data import advice
 from drumline.data.logical.expressions import parse_expressions, plan_errors
-from drumline.data.logical.plan import without_rows
+from drumline.data.logical.plan import Aggregate, without_rows
 from drumline.data.logical.selectors import columns_of
+from drumline.data.logical.time_windows import WindowEnds, WindowsInOrder
 from drumline.data.logical.trees import Tree, to_tree
 from drumline.data.logical.window_functions import ticks_in
 from drumline.data.logical.windows import ignores_order
@@ -124,11 +125,14 @@ def dynamic(
     rows = rows.with_columns(pl.int_ranges(lowest, gone // width + 1 + slack).alias(_STEP)).explode(_STEP)
     rows = rows.with_columns(start.alias(_START))
     # A start that the calendar has moved would leave a gap before the next window, or overlap it.
-    end = after if period == every else _later(pl.col(_START), period, pl.lit(1), exact)
-    rows = rows.with_columns(end.alias(_END))
+    end = _later(pl.col(_START), period, pl.lit(1), exact).alias(_END)
+    mended = after.alias(_END) if period == every and _varies(every, exact) else end
+    rows = type(rows)(WindowEnds((rows.plan,), (mended,), (end,)))
     rows = rows.filter(time.is_null() | is_made & time.is_between(_START, _END, closed))
     found = rows.group_by(*keys, _START, _END).agg(time.min().alias(_FIRST), *aggregates)
-    found = found.sort(*keys, _START, _END, nulls_last=True)
+    plain = found.plan
+    assert isinstance(plain, Aggregate)
+    found = type(found)(WindowsInOrder(plain.inputs, plain.keys, plain.aggregates))
     bounds = {"_lower_boundary": _START, "_upper_boundary": _END} if include_boundaries else {}
     named = [
         pl.col(each).cast(exact if dtype == pl.Date else dtype).alias(name) for name, each in bounds.items()

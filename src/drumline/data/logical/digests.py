@@ -28,6 +28,7 @@ from drumline.data.logical import set_variables
 from drumline.data.logical.code_forms import assignments, code_form
 from drumline.data.logical.fills import FillNumbers
 from drumline.data.logical.held_datasets import as_in_0_7
+from drumline.data.logical.time_windows import WindowEnds, WindowsInOrder
 from drumline.data.logical.trees import NOT_FINITE, deep_recursion
 from drumline.data.operators import codec
 from drumline.errors import Error
@@ -95,7 +96,7 @@ class Digester:
         return sorted(self.form(item) for item in items)
 
     def _compound(self, value: Any) -> str:
-        value = value.as_before() if type(value) is FillNumbers else value
+        value = value.as_before() if type(value) in (FillNumbers, WindowEnds, WindowsInOrder) else value
         kind = type(value)
         if kind in (list, tuple):
             return self.combine("sequence", value)

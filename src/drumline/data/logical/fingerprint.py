@@ -14,6 +14,7 @@ from drumline.data.logical.lowered import Materialized
 from drumline.data.logical.plan import Plan, walk
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import KeySplit, Limit, Sample, Split, Validated
+from drumline.data.logical.time_windows import WindowEnds, WindowsInOrder
 from drumline.data.logical.window_nodes import GroupWindow, JoinAsof, OrderedWindow, Totals
 from drumline.data.sources.memory import FrameSource
 from drumline.data.sources.source import Source
@@ -40,6 +41,8 @@ NODE_FORMS: dict[type[Plan], tuple[str, tuple[str, ...]]] = {
     nodes.WithColumns: ("with_columns", ("expressions",)),
     nodes.WithRowIndex: ("with_row_index", ("name", "offset")),
     FillNumbers: ("with_columns", ("former",)),
+    WindowEnds: ("with_columns", ("former",)),
+    WindowsInOrder: ("group_by", ("keys", "aggregates")),
     GroupWindow: ("group_window", _WINDOW_SETTINGS),
     JoinAsof: (
         "join_asof",

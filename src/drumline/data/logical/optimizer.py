@@ -29,6 +29,7 @@ from drumline.data.logical.properties import expressions_by_output, leaves_alone
 from drumline.data.logical.recode import Recode
 from drumline.data.logical.subsets import KeySplit, Split
 from drumline.data.logical.time_comparisons import mend_times
+from drumline.data.logical.time_windows import WindowEnds, WindowsInOrder
 from drumline.data.logical.window_calls import with_calls_first
 from drumline.data.logical.window_nodes import AcrossRows, GroupWindow, Totals, Window
 
@@ -40,9 +41,9 @@ MAX_SCANS = 4  # A columnar source with more uses in a query is read once and st
 planning = threading.Lock()  # Checks raise the process's recursion limit, which must not sway another plan.
 
 
-def optimize(plan: Plan, wanted: Wanted = None) -> Plan:
+def optimize(plan: Plan, wanted: Wanted = None, is_of_0_8: bool = False) -> Plan:
     """A rewrite that alters blocks needs a new version of the query's record."""
-    plan = rebuild(with_wide_windows(_lower(plan)), _with_checked_arithmetic)
+    plan = rebuild(with_wide_windows(_lower(plan, is_of_0_8)), _with_checked_arithmetic)
     plan = _prune(_push_filters(_scan_apart(with_fences(plan))), wanted)
     for node in walk(plan):
         mend_times(node, node.source.schema if isinstance(node, Read) else node.schema)
@@ -93,7 +94,7 @@ def _column(name: str) -> pl.Expr:
 # Lowering.
 
 
-def _lower(plan: Plan) -> Plan:
+def _lower(plan: Plan, is_of_0_8: bool) -> Plan:
     def lower(old: Plan, node: Plan) -> Plan:
         match node:
             case nodes.Scan():
@@ -113,12 +114,14 @@ def _lower(plan: Plan) -> Plan:
     def lower_and_number(old: Plan, node: Plan) -> Plan:
         if isinstance(old, KeySplit):
             refuse_if_renamed(old)
-        if isinstance(node, FillNumbers):
+        if isinstance(node, WindowsInOrder) or (isinstance(node, WindowEnds) and is_of_0_8):
+            node = node.as_before()
+        if isinstance(node, FillNumbers | WindowEnds):
             node = nodes.WithColumns(node.inputs, node.expressions)
         node = with_own_draws(old, node)
         node = copy.copy(lower(old, with_fixed_choices(node)))  # Unlike `replace`, this checks nothing again.
         object.__setattr__(node, "position", next(positions))
-        return node
+        return old.sorted(node) if isinstance(old, WindowsInOrder) and not is_of_0_8 else node
 
     positions = itertools.count()
     return rebuild(plan, lower_and_number)

@@ -67,7 +67,7 @@ async def plan_last_stage(
 ) -> Flow:
     """Runs all that must come before the last stage. With `limit`, only that many first rows matter."""
     key_splits.check_short_years(query.pinned.plan)
-    plan = await _in_thread(optimize, query.pinned.plan, wanted)
+    plan = await _in_thread(optimize, query.pinned.plan, wanted, query.saved.version < 9)
     keys = node_keys(plan)
     uses, flows = consumers(plan), dict[Plan, asyncio.Task[Flow]]()
     known, limits = properties(plan, is_kept), {plan: limit}
