@@ -10,4 +10,6 @@
 sums. A first fix refused by the label alone. That failed sound files whose last row was of a firm called Total, on whichever
 night it came last.
 
+Subtotals and rounding are allowed for. A total that is no sum of the file's own rows looks like that firm's, and is still read.
+
 **Test.** `test_a_last_row_of_totals_is_refused_whatever_was_sampled` in `tests/data/test_text_files.py`.

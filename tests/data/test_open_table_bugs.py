@@ -193,3 +193,10 @@ def test_a_private_cluster_finds_its_kept_rows_after_a_larger_one(tmp_path, monk
     monkeypatch.setattr(kept, "_nodes_in", lambda dir: 3 if dir == first.dir else 0)
     (later := next(kept.claims(2))).close()
     private_sessions.hold_kept_name(SimpleNamespace(dir=later.dir), "features", will_keep=False)
+
+
+@is_open(pytest.fail.Exception, "it has the bytes of a row of a firm called Total")
+def test_a_total_of_other_rows_than_the_files_is_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("shop,amount\nQuay,7\nMill,10\nTotal,30\n")
+    with pytest.raises(dl.InputError):
+        dl.read_csv(tmp_path).collect()

@@ -481,3 +481,11 @@ def test_a_bare_nan_among_floats_is_read_as_the_user_says(tmp_path, values):
     for nan in None, math.nan:
         got = read(dl.read_ndjson(path, nan_as_null=nan is None, ignore_errors=True), columns=["v"])
         assert_frame_equal(got, pl.DataFrame({"v": values(nan)}, strict=False), check_exact=True)
+
+
+@pytest.mark.parametrize(
+    "rows", ["a,1 b,2 Subtotal,3 c,9 Subtotal,9 Total,12", "a,1.26 b,2.31 c,4.17 Total,7.7"]
+)
+def test_a_total_of_subtotals_or_a_rounded_one_is_refused(tmp_path, rows):
+    with pytest.raises(dl.InputError, match="total_rows"):
+        read(dl.read_csv(write(tmp_path / "a.csv", "\n".join(["shop,amount", *rows.split(), ""]))))

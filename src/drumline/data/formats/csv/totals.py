@@ -25,17 +25,24 @@ def may_be_in(tail: bytes, syntax: CsvSyntax) -> bool:
 
 def found_in(chunks: Iterable[tuple[pl.DataFrame, Sequence[int]]], notation: Notation) -> RecordError | None:
     """In all of a file's rows, as texts and with their offsets. Only the first with such a label counts."""
-    sums, totals, found, below = Counter[str](), dict[str, float](), None, 0
+    sums, items = Counter[str](), Counter[str]()  # The second leaves subtotals out.
+    totals, found, below = dict[str, float](), None, 0
     for texts, starts in chunks:
         numbers = {column.name: parse(column, pl.Float64, notation)[0] for column in texts}
         if found is None:
             labels = texts.select(pl.coalesce(pl.all().str.strip_chars().replace("", None))).to_series()
             at = next(iter(labels.str.contains(f"^{_LABEL}$").arg_true()), None)
+            is_item = ~labels.str.contains("(?i)total").fill_null(False)[:at]
             sums.update({name: each[:at].sum() for name, each in numbers.items()})
+            items.update({name: each[:at].filter(is_item).sum() for name, each in numbers.items()})
             if at is None:
                 continue
             own = {name: each[at] for name, each in numbers.items()}
-            totals = {name: e for name, e in own.items() if e and math.isclose(sums[name], e, rel_tol=1e-3)}
+            totals = {
+                name: e
+                for name, e in own.items()
+                if e and (_is_near(sums[name], e) or _is_near(items[name], e))
+            }
             found, below = (int(starts[at]), labels[at]), -at - 1
             numbers = {name: each[at:] for name, each in numbers.items()}
         totals = {name: each for name, each in totals.items() if (numbers[name] == each).all()}
@@ -46,3 +53,7 @@ def found_in(chunks: Iterable[tuple[pl.DataFrame, Sequence[int]]], notation: Not
         f"{found[1]!r} begins a row that holds the sum of {next(iter(totals))!r}. Leave it out with "
         f"comment_prefix={found[1]!r}. To keep it, pass total_rows='keep'.",
     )
+
+
+def _is_near(exact: float, shown: float) -> bool:
+    return math.isclose(exact, shown, rel_tol=1e-3) or shown in (round(float(exact), e) for e in range(4))
