@@ -20,6 +20,6 @@ Three cases still pass without a name, and none takes a new value in silence:
 - In the very same program, a value that the loop does not name is treated as in a restart. So a job's lost program goes on unattended on another host.
 - A variable that only one of the two starts has, and that no later code names.
 
-**What it cost.** Of 290 test functions that resume, about 40 needed one more name. Most had a parameter such as `rate`, which set-up had put into an optimiser, or `args.epochs` and `args.resume`. Each start digests the variables that no code reads again.
+**What it cost.** Of 290 test functions that resume, about 40 needed one more name. Most had a parameter such as `rate`, which set-up had put into an optimiser, or `args.epochs` and `args.resume`. Each start digests the variables that no code reads again. With an array of 200 MB and 15,000 dicts that took a second, so a large one that no text spells is not compared, and gets a stand-in in every later start.
 
 **What is left.** A global that no code names is compared only if a text spells it, since other functions of its module may own it. A stand-in for a limit passes `is None`. A library's callback that reads Lightning's `max_epochs` is not seen.

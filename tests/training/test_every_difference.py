@@ -92,6 +92,18 @@ def test_a_reader_of_the_frame_cannot_take_a_limit_that_was_raised():
         train(partial(fit, epochs=2), "raised", resume=True)
 
 
+def test_a_large_variable_that_nothing_names_is_withheld_and_not_read():
+    def fit(gang):
+        table_0 = pl.select(x=pl.int_range(2**21))  # noqa: F841
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(10):
+                crash_once_saved(gang, "large", 4)
+        return len(sys._getframe().f_locals[f"table_{gang.rank}"])
+
+    with pytest.raises(dl.Error, match="too large to compare"):
+        train(fit, "large")
+
+
 def test_other_workers_do_not_excuse_another_file(tmp_path):
     def fit(gang):
         classes = os.path.getsize(tmp_path / "labels")

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import math
 import os
 import pickle
 import re
@@ -43,6 +44,7 @@ from drumline.training.member.set_up.process import STEADY_CLOCKS
 KEPT_BYTES, ALL_KEPT_BYTES = 2**16, 2**18
 TELLING_BYTES = 2**24  # In place of both, for all but arrays, if set-up can tell that it is a restart.
 MOST_SHOWN, SAMPLED = 60, 256
+_MOST_NOTED_ITEMS, _ITEMS_OF_A_NODE = 2**20, 256  # Elements of arrays, and what a node costs as much as.
 KEY, ENTRY, REQUIRES_GRAD = "<key>", "<entry>", "requires_grad"
 _UNWRITTEN = ("cell_contents", "<class>", "<globals>", "<import>")
 _PROGRAMS_COPY = re.compile(r"(?<=')/[^']*/scratch/[^/]+/program\.\d+")  # Each job and attempt has its own.
@@ -126,8 +128,11 @@ def record_of(roots: dict[str, Any], saved_anyway: Collection[Hashable] = (), ro
     return _Recorder(saved_anyway, room).record(roots)
 
 
-def notes_of(values: Mapping[str, Any], beside: Record) -> dict[str, Node]:
-    """Each value as one node, whose `inner` covers all of it that the record does not."""
+def notes_of(values: Mapping[str, Any], beside: Record, spelt: Collection[str]) -> dict[str, Node]:
+    """Each value as one node, whose `inner` covers all of it that the record does not.
+
+    That is empty for one that cannot be compared, or is large and has a name that is not `spelt`.
+    """
     paths: dict[int, Path] = {0: ()}
     known, notes = dict[int, Path](), {}
     for at, node in enumerate(beside.nodes):
@@ -137,15 +142,26 @@ def notes_of(values: Mapping[str, Any], beside: Record) -> dict[str, Node]:
         }
     recorder = _Recorder((), ALL_KEPT_BYTES)
     for name, value in values.items():
+        notes[name] = node = Node(class_name(type(value)), "", "", {}, 0, None)
         with contextlib.suppress(Exception):  # Any object's own code may raise.
-            is_whole = is_frame(value) or kind_of(value) == "value" or isinstance(value, np.ndarray)
-            node = (
-                recorder.record({"": value}).nodes[1]
-                if is_whole
-                else Node(class_name(type(value)), "", "", {}, 0, None)
-            )
-            notes[name] = node._replace(edges={}, inner=recorder.parts_of(value, known))
+            if name.rpartition(".")[2] in spelt or not _is_large(value, known):
+                is_whole = is_frame(value) or kind_of(value) == "value" or isinstance(value, np.ndarray)
+                node = recorder.record({"": value}).nodes[1] if is_whole else node
+                notes[name] = node._replace(edges={}, inner=recorder.parts_of(value, known))
     return notes
+
+
+def _is_large(value: Any, known: Collection[int]) -> bool:
+    """Without the objects that have those ids."""
+    items = 0
+    for _, obj, kind, held, *_ in walk(
+        {"": value}, lambda at, o: "value" if id(o) in known else _classify(at, o)
+    ):
+        has_shape = kind == "array" or is_frame(obj) or type(obj).__module__.startswith(("pyarrow", "scipy"))
+        items += math.prod(getattr(obj, "shape", ())) if has_shape else len(obj) if is_flat(obj) else 0
+        if (items := items + _ITEMS_OF_A_NODE * (1 + len(held))) > _MOST_NOTED_ITEMS:
+            return True
+    return False
 
 
 def summary_of_array(array: Any) -> str:

@@ -37,8 +37,12 @@ class Unnamed:
         carrier.spelt = {word for text in self._texts for word in re.findall(r"\w+", text)}
         found = [each for each in _unrecorded(carrier, now) if not is_among(each[1], own)]
         self._places = {name: (scope, value) for scope, name, value in found}
-        self.notes = notes_of({name: value for _, name, value in found}, now)
+        self.notes = notes_of({name: value for _, name, value in found}, now, carrier.spelt)
         self._first = {name: Node(*each) for name, each in first.get("variables", {}).items()}
+        for name in self.notes.keys() & self._first.keys():
+            if not (self.notes[name].inner and self._first[name].inner):
+                del self._first[name]
+                self._withhold(name, f"{name} is too large to compare with what it was. Pass it by name")
 
     def differing(self) -> dict[str, tuple[str, str]]:
         """With the first and the present value, as a message shows them."""
