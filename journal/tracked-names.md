@@ -13,7 +13,7 @@
 
 Three additions keep sound programs running:
 
-- A caller's variable that is never read again does not count during the loop. Below the loop, the outermost function that has assigned one decides.
+- A caller's variable that is never read again does not count during the loop. Below the loop, the outermost function that has assigned one decides. If none has, and the helper's variable has another name, the run is refused: an independent check (a model) showed that a student could otherwise be saved as its teacher.
 - A way whose first variable has moved to another object of set-up, as in `for layer in layers`, yields to the other ways.
 - A name that is tracked inside the loop saves its ways, since a restart may never reach that call.
 

@@ -195,7 +195,7 @@ def trained(gang, epochs, fault, weights, gain=1):
 
 def given_to_a_helper_that_has_the_loop(gang, epochs, fault):
     gang.track(best=(best := np.zeros(1)))
-    return trained(gang, epochs, fault, best)
+    best = trained(gang, epochs, fault, best)
 
 
 def changed_after_that_helper(gang, epochs, fault):
@@ -305,6 +305,11 @@ def behind_a_namesake_that_is_not_used_again(gang):
         model.weights = model.weights + 1
 
 
+def given_to_a_helper_whose_result_goes_elsewhere(gang):
+    gang.track(w=(w := np.zeros(1)))
+    return trained(gang, 2, int, w)
+
+
 def tracked_zeros(gang):
     gang.track(w=(w := np.zeros(1)))
     return w
@@ -326,6 +331,7 @@ def replaced_without_a_loop(gang):
     [
         *(in_a_dict_made_for_track, in_a_dict_that_is_not_used_again, made_a_series),
         *(replaced_before_the_loop, replaced_without_a_loop, behind_a_namesake_that_is_not_used_again),
+        given_to_a_helper_whose_result_goes_elsewhere,
     ],
 )
 def test_a_name_that_would_stay_behind_is_refused(fit):
