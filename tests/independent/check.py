@@ -306,8 +306,20 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
+def repeated_tops(record):
+    """A top runs again only after a fault, and never once a step has begun."""
+    for (job,), tops in grouped(record["top began"], "job").items():
+        attempts = {each["attempt"] for each in tops}
+        steps = [e["attempt"] for e in record["step began"] if e.get("job") == job and "attempt" in e]
+        if steps and max(attempts) > min(steps):
+            yield f"{job} ran its top again, after a step had begun"
+        if len(attempts) > 1 and not record["fault"]:
+            yield f"{job} ran its top again, with no fault"
+
+
 def programs_finish(record, kinds):
     """All programs finish, and the record has something for each check to judge."""
+    yield from repeated_tops(record)
     for entry in record["exit"]:
         if entry["code"] != 0:
             yield f"{entry['name']} ended with {entry['code']}: {entry['output']}"

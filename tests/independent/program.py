@@ -46,11 +46,19 @@ def connect():
 
 
 def declare(record, name, fn):
-    """A repeatable step that leaves evidence of having begun."""
+    """A repeatable step that leaves evidence of having begun, as its program's top does."""
+    note(
+        record,
+        "top began",
+        job=os.environ.get("DRUMLINE_JOB"),
+        attempt=int(os.environ.get("DRUMLINE_ATTEMPT", 0)),
+    )
 
     @dl.step(repeatable=True, name=name)
     def noted():
-        note(record, "step began", job=os.environ["DRUMLINE_JOB"])
+        note(
+            record, "step began", job=os.environ["DRUMLINE_JOB"], attempt=int(os.environ["DRUMLINE_ATTEMPT"])
+        )
         return fn()
 
 

@@ -122,6 +122,10 @@ DOCTORED = {
     "an actor's call made twice": ("actors_in_order", repeat_an_actor_call),
     "an actor that dies for no reason": ("actors_in_order", end_a_healthy_actor),
     "a put that is lost for no reason": ("right_answers", lose_a_put_before_any_fault),
+    "stored steps that are lost": (
+        "only_time_is_lost",
+        lambda r: r["top began"].append(r["step began"][0] | {"attempt": 999}),
+    ),
     "a job that gives up": ("only_time_is_lost", lambda r: r["exit"][0].update(code=75)),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
     "an empty record": ("only_time_is_lost", lambda r: r.clear()),

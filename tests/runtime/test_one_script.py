@@ -390,3 +390,122 @@ def test_a_ref_to_a_number_takes_no_class_along(output):
         print(dl.get(dl.remote(lambda given: given).remote(number)))
     """
     assert output(text) == "1"
+
+
+def test_an_argument_does_not_reset_what_an_actors_helper_keeps(output):
+    text = """
+        WORDS = {}
+
+        class Encoder:
+            def encode(self, word):
+                return WORDS.setdefault(word, len(WORDS))
+
+        class Trip(str):
+            def is_known(self):
+                return self in WORDS
+
+        class Indexer:
+            def add(self, trip):
+                return Encoder().encode(trip.upper())
+
+        indexer = dl.remote(Indexer).remote()
+        print(dl.get([indexer.add.remote(Trip(stop)) for stop in "abca"]))
+    """
+    assert output(text) == "[0, 1, 2, 0]"
+
+
+@pytest.mark.parametrize("kept", ["Scaler.mean", "MEANS[0]"])
+def test_a_broadcast_brings_what_its_class_has_fitted(output, kept):
+    text = f"""
+        MEANS = [0]
+
+        class Scaler:
+            mean = 0
+
+            def get(self):
+                return {kept}
+
+        def fit(gang):
+            {kept} = 5 - gang.rank
+            return gang.broadcast(Scaler()).get()
+
+        print(dl.train(fit, workers=2).values)
+    """
+    assert output(text) == "[5, 5]"
+
+
+def test_a_subclass_is_made_known_to_a_library_and_to_the_script_once(output):
+    text = """
+        from collections.abc import Sequence
+        KNOWN = []
+
+        class Record:
+            def __init_subclass__(cls):
+                Sequence.register(cls), KNOWN.append(cls.__name__)
+
+        class Pair(Record): ...
+
+        print(dl.get(dl.remote(lambda pair: (isinstance(pair, Sequence), KNOWN)).remote(Pair())))
+    """
+    assert output(text) == "(True, ['Pair'])"
+
+
+def test_what_only_a_constructor_has_changed_stops_no_result(output):
+    text = """
+        MADE = []
+
+        class Model:
+            def __init__(self):
+                MADE.append(1)
+
+        print(dl.get(dl.remote(lambda model: 1).remote(dl.remote(lambda: Model()).remote())))
+    """
+    assert output(text) == "1"
+
+
+@open_bug("the program's own class sees the program's variables")
+def test_the_program_gets_no_result_that_misses_what_its_task_has_fitted(shared_cluster):
+    text = FITTING.partition("    print(")[0] % ("WORDS['bus'] = 3", MAKERS[0])
+    done = shared_cluster.run(TOP + textwrap.dedent(text) + "print(dl.get(fitted).encode())", check=False)
+    assert "(3, None)" in done.stdout or "WORDS" in done.stderr
+
+
+def test_an_actor_takes_an_argument_that_names_a_graph_and_a_modules_dict(output, shared_cluster):
+    shared_cluster.write("SEEN = {}", "sightings.py")
+    text = """
+        from sightings import SEEN
+
+        class Stop:
+            def degree(self):
+                return len(STOPS[1].near) + len(SEEN)
+
+        STOPS = [Stop(), Stop(), Stop()]
+        STOPS[0].near, STOPS[1].near, STOPS[2].near = {STOPS[1]}, {STOPS[0], STOPS[2]}, {STOPS[1]}
+
+        class Server:
+            def __init__(self):
+                SEEN["a"] = len(STOPS)
+
+            def ask(self, stop):
+                return stop.degree()
+
+        print(dl.get(dl.remote(Server).remote().ask.remote(Stop())))
+    """
+    assert output(text) == "3"
+
+
+@open_bug("a run's values are not vetted")
+def test_a_run_returns_no_value_that_misses_what_its_gang_has_fitted(shared_cluster):
+    text = textwrap.dedent(FITTING.partition("    fitted =")[0] % "Encoder.mean = 5")
+    text += "print(dl.train(lambda gang: Encoder().fit(), workers=1).values[0].encode())"
+    done = shared_cluster.run(TOP + text, check=False)
+    assert "(None, 5)" in done.stdout or "Encoder.mean" in done.stderr
+
+
+@open_bug("Polars' pickle of the function lacks the declaration")
+def test_an_expressions_function_may_seed_a_generator_that_is_declared(output):
+    output("""
+        import polars as pl
+        __sent__, rng = ["rng"], random.Random(0)
+        dl.range(4).select(pl.col("id").map_elements(lambda x: rng.seed(x + 1) or x, pl.Int64)).collect()
+    """)

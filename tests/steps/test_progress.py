@@ -147,3 +147,9 @@ def test_a_redone_program_that_fails_leaves_the_steps_as_they_were():
 def test_a_job_of_an_earlier_release_runs_only_when_asked():
     assert refuses(Log().move(is_old=True), "0.7.0 or earlier")
     assert Log().move("program", is_old=True) == RunProgram()
+
+
+def test_a_setting_that_an_old_release_did_not_record_is_no_difference():
+    from drumline.steps.comparing import check_kept
+
+    check_kept(["load"], {"": {}, "load": {}}, {"": {"the umask": "18"}, "load": {}}, [], None)

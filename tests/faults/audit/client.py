@@ -20,7 +20,6 @@ from pathlib import Path
 from tests.faults.audit import programs
 
 UNREACHABLE = 69
-# Such a job has run no step, and these programs do nothing else. So its user may run it again.
 
 # Rows of an all-reduce, seconds of sleep in a step, numbers in a row, and steps between checkpoints.
 SETTINGS = {"width": 1, "delay": 0.01, "numbers": 2, "checkpoint_every": 0}

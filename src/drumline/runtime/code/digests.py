@@ -1,15 +1,15 @@
 """Digests of the script's variables, one by one, by which a change can be named."""
 
 import contextlib
-from collections.abc import Iterable, Mapping
-from types import FunctionType
+from collections.abc import Collection, Iterable, Mapping
+from types import CodeType, FunctionType
 from typing import Any
 
 import xxhash
 
 from drumline.runtime.code import namespace
 from drumline.runtime.code.code_names import READS_GLOBAL, names_used
-from drumline.runtime.code.serialization import CodePickler, noting_code, noting_refs
+from drumline.runtime.code.serialization import CodePickler, is_plain, noting_code, noting_refs
 
 Key = tuple[str, str]  # A variable's name twice, or a class's id and the full name of its attribute.
 Digests = dict[Key, str]
@@ -26,17 +26,39 @@ class _Digester(CodePickler):
 
     def persistent_id(self, obj: Any) -> Any:
         """A set's order follows its history, and the process's hash seed."""
-        return sorted(map(digest, obj)) if type(obj) is set or type(obj) is frozenset else None
+        return sorted(map(_member, obj)) if type(obj) is set or type(obj) is frozenset else None
 
     def reducer_override(self, obj: Any) -> Any:
-        """The script's definitions count without their variables, which have digests of its own."""
+        """The script's definitions count without their variables, which have digests of their own."""
         is_code = type(obj) is FunctionType or issubclass(type(obj), type)
         if is_code and obj.__module__ == "__main__":
             if type(obj) is not FunctionType:
                 return str, (namespace.id_of(obj),)
             cells = [each.cell_contents for each in obj.__closure__ or ()]
-            return tuple, ([obj.__code__, obj.__defaults__, obj.__kwdefaults__, vars(obj), cells],)
+            return tuple, (
+                [_without_file(obj.__code__), obj.__defaults__, obj.__kwdefaults__, vars(obj), cells],
+            )
         return super().reducer_override(obj)
+
+
+def _member(value: Any, depth: int = 2) -> str:
+    """Only its first levels count, since the members of sets may lead to each other."""
+    if is_plain([value]):
+        return repr(value)
+    if not depth:
+        return type(value).__name__
+    if isinstance(value, tuple):
+        return repr([_member(each, depth - 1) for each in value])
+    if not hasattr(value, "__dict__") and not hasattr(value, "__slots__"):  # Such as a date.
+        return type(value).__name__ if isinstance(value, Collection) else repr(value).partition(" at 0x")[0]
+    own = getattr(value, "__dict__", {}).items()
+    return repr((type(value).__name__, sorted((name, _member(each, depth - 1)) for name, each in own)))
+
+
+def _without_file(code: CodeType) -> CodeType:
+    """As cloudpickle's own pickles have it."""
+    constants = (_without_file(each) if type(each) is CodeType else each for each in code.co_consts)
+    return code.replace(co_filename="", co_consts=tuple(constants))
 
 
 def digest(value: object) -> str:

@@ -14,17 +14,17 @@ class ActorsVariables:
     def __init__(self, definition: bytes, actor: type) -> None:
         self._definition, self._actor = definition, actor
         self._brought = functools.lru_cache(4)(_variables_in)  # By the definition of a call's arguments.
+        self._own = functools.lru_cache(16)(self._find_own)
 
     @functools.cached_property
     def given(self) -> Digests:
         """As its callers last gave them."""
         return _variables_in(self._definition)
 
-    @functools.cached_property
-    def _own(self) -> set[str]:
-        """The names that its code uses, outside other classes, and the ids of the classes among those."""
+    def _find_own(self, brought: frozenset[str]) -> set[str]:
+        """The names that its code uses outside the classes brought, and the ids of the classes among them."""
         code, lineage = code_as_sent(self._definition), {each.__name__ for each in self._actor.__mro__}
-        others = {each.__name__ for each in code if isinstance(each, type)} - lineage
+        others = {e.__name__ for e in code if isinstance(e, type) and namespace.id_of(e) in brought} - lineage
         own = [e for e in code if type(e) is FunctionType and others.isdisjoint(e.__qualname__.split("."))]
         named = digests.globals_of(own)
         cells = (cell.cell_contents for each in own for cell in each.__closure__ or ())
@@ -35,16 +35,16 @@ class ActorsVariables:
     def renew(self, definition: bytes) -> None:
         """Takes in the code of a call's arguments. What the actor has done to its own classes stays."""
         now = self._brought(definition)
-        changed = [key for key in digests.changed_since(self.given, now) if key[0] in self._own]
+        own = self._own(owners := frozenset(owner for owner, _ in now))
+        changed = [key for key in digests.changed_since(self.given, now) if key[0] in own]
         if names := [name for owner, name in changed if owner == name]:
             raise PicklingError(
                 f"{', '.join(names)} has changed since this actor was made. The actor's own code has the old "
                 "value, and the code in this call's arguments would need the new one. Pass it as an "
                 "argument, or make a new actor"
             )
-        with namespace.adding_to_call({*changed, *(key for key in now if key[0] not in self._own)}):
+        with namespace.adding_to_call({*changed, *(key for key in now if key[0] not in own)}):
             pickle.loads(definition)
-        owners = {owner for owner, _ in now}
         self.given = {key: each for key, each in self.given.items() if key[0] not in owners} | now
 
 

@@ -22,6 +22,7 @@ from drumline.runtime.variables.own import SCALARS, is_generator, is_open_file, 
 from drumline.runtime.variables.pickling import Variable, is_librarys_own, pickle_of
 from drumline.runtime.variables.watch import Look, Watched
 
+_PYTHONS = "_abc_impl", "__slotnames__"  # What Python keeps in a class for itself.
 _MOST_PARTS = 1000  # Of a value's variable, that are searched for a generator at each load.
 _DRAWN = (
     "this call has drawn from the script's random generator in {name}. Every call begins with the same copy "
@@ -162,6 +163,40 @@ def guard_expressions() -> None:
             _guard_generators(value, _DRAWN_IN_EXPRESSION.format(name=name))
 
     cloudpickle._function_setstate = guarding
+
+
+@wraps(namespace.fill_plainly)
+def _fill_unless_needless(cls: type, state: Any) -> None:
+    """For cloudpickle's pickles, whose methods have variables of their own. Polars' are round trips."""
+    caller = sys._getframe().f_back
+    is_polars = caller is None or str(caller.f_globals.get("__name__")).startswith(
+        ("polars.", "drumline.data.")
+    )
+    if not (namespace.is_set(cls) and (is_polars or _has_already(cls, state[0]))):
+        namespace.fill_plainly(cls, state)
+
+
+def _has_already(cls: type, attributes: dict[str, Any]) -> bool:
+    code: list[Any] = []
+    with serialization.noting_refs(), serialization.noting_code():
+        try:
+            serialization.dumps(attributes, "", lambda buffer: None, by_value=code)
+        except PicklingError:
+            return False
+    spaces = {
+        id(e.__globals__): e.__globals__
+        for e in code
+        if type(e) is FunctionType and not namespace.is_scripts(e)
+    }
+    pairs = [(value, vars(cls).get(name)) for name, value in attributes.items() if name not in _PYTHONS]
+    for space in spaces.values():
+        pairs += [
+            (value, namespace.variables().get(name)) for name, value in space.items() if name[:2] != "__"
+        ]
+    return all(digests.digest(theirs) == digests.digest(ours) != "" for theirs, ours in pairs)
+
+
+cloudpickle._class_setstate = _fill_unless_needless
 
 
 def _check_dropped(key: int) -> None:
