@@ -13,7 +13,7 @@ Each part guessed at free space in its own way, and only after a refusal or a lo
 Executors report the bytes that they stored, so sizes are compressed ones.
 
 - **A node takes a task only if the output fits.** It also keeps its reserve, a tenth of its disk, as far as that leaves half of the nodes at work. So disks fill evenly at the end. If no task at all could start, the account is ignored, and a refusal decides.
-- **A node gives up spares only when the cluster is full,** which is when the demanded outputs need more than all free bytes, or three quarters of the nodes have no room. It gives up stashes and leftovers, then second copies, then the latest spare stage, and stops once it has room for two rounds of tasks.
+- **A node gives up spares only when the cluster is full,** which is when the demanded outputs need more than all free bytes, or three quarters of the nodes have no room for the next one. In a repair it must be all nodes. A first version asked for room for two rounds of tasks, and in one run of two read 15 shares again with a fifth of all disk free. It gives up stashes and leftovers, then second copies, then the latest spare stage, and stops once it has room for two rounds of tasks.
 - **A refusal drops only what is cheap.** If a worker still waits, rows move to the roomiest node. Spares go after that.
 - **Dropped maps are made again with only the buckets that the repair reads.** So even maps that a repair will read can go to make room for it.
 

@@ -99,6 +99,12 @@ def test_all_nodes_with_room_share_the_recovery_though_one_has_far_more():
     assert max(Counter(night.maps.holders).values()) <= 1.05 * SCANS / (NODES - 1)
 
 
+def test_a_recovery_keeps_its_inputs_while_any_node_has_room_for_a_task():
+    night = Night()
+    night.read(lambda: leave_free(night, {f"n{at}": 10**6 if at == 1 else 1 for at in range(NODES)}))
+    assert not night.maps.missing and not night.maps.trim
+
+
 def test_a_recovery_ends_though_all_nodes_are_nearly_full():
     night = Night()
     night.read(lambda: leave_free(night, {f"n{at}": 1 for at in range(NODES)}))

@@ -58,7 +58,7 @@ def test_ranges_from_the_same_host_are_not_kept(start_node):  # noqa: F811
 
 @pytest.mark.parametrize("free_mb", [1, 100])
 def test_replicas_do_not_fill_a_tight_disk(nodes, monkeypatch, free_mb):
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_mb * MB))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=0, free=free_mb * MB))
     _, reader = nodes
     for at in range(3):
         reader.store.put(f"j1/g/{at}", [DATA[:MB]], Keep.RECOVERY)

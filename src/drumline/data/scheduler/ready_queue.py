@@ -75,10 +75,14 @@ class ReadyQueue:
         return self._ready_count > 0
 
     @property
-    def remakes_rows(self) -> bool:
-        """Whether the next task makes something again that a gang needs."""
-        first = self._first(self._ready) if self._is_urgent else None
+    def remakes(self) -> bool:
+        """Whether the next task makes something again."""
+        first = self._first(self._ready)
         return first is not None and first.task[0].outputs[first.task[1]] is not None
+
+    @property
+    def remakes_rows(self) -> bool:
+        return self._is_urgent and self.remakes
 
     @property
     def next_bytes(self) -> float:

@@ -135,15 +135,14 @@ class Scheduler(Attempts):
         demanded = {(stage, task) for stage, tasks in self._demands.values() for task in tasks}
         return sum(stage.stored_bytes(task) for stage, task in demanded if task in stage.missing)
 
-    def _make_room(self, size: float) -> None:
+    def _make_room(self, size: float, is_repair: bool) -> None:
         """Nodes give up what a recovery needs only if the others cannot take their work."""
         self.room.is_fresh, usable = False, set(self.nodes) - (self._health.avoided - self._health.full)
-        size *= 2 * self.slots / max(len(self.nodes), 1)  # A task for each slot, twice.
         full = {node for node in usable if node in self._health.full or not self.room.holds(node, size)}
-        if full and (
-            len(full) > MOST_FULL * len(usable) or self.demanded_bytes() > self.room.free_on(usable)
-        ):
-            self.give_up(full, size)
+        # A repair is short, and would have to make again whatever went for its sake.
+        most_full = len(usable) - 1 if is_repair else MOST_FULL * len(usable)
+        if full and (len(full) > most_full or self.demanded_bytes() > self.room.free_on(usable)):
+            self.give_up(full, size * 2 * self.slots / max(len(self.nodes), 1))  # For two rounds of tasks.
 
     def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:
         for state in self._executors.values():
@@ -174,7 +173,7 @@ class Scheduler(Attempts):
         # Outputs are deleted only before tasks start, since those are told where their inputs are.
         queue, self._seeks_other_node = self._widened_queue(), False
         if self.room.is_fresh and (size := queue.next_bytes):
-            self._make_room(size)
+            self._make_room(size, queue.remakes)
             self._compare_room((queue := self._widened_queue()).next_bytes)
         if queue.retries and self._idle:
             self._retry(queue, now)
