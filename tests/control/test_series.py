@@ -157,6 +157,9 @@ def test_nights_that_wait_for_nodes_keep_their_order():
 def test_a_night_that_gave_up_waiting_for_nodes_is_not_overtaken():
     wait_for_nodes(bench := Bench(), "1").result()
     bench.restart_controller()
+    with pytest.raises(EarlierKeyWaitsError):
+        night(bench, "2")
+    bench.wait(11)
     with pytest.raises(SeriesStuckError, match="--abandon 1"):
         night(bench, "2")
     end(bench, night(bench, "1"), 0), night(bench, "2")

@@ -342,6 +342,10 @@ def test_a_token_in_the_environment_is_changed_with_its_keys(make_cluster, tmp_p
     with pytest.raises(Error, match="backup upgrade"):
         tokens = [new.encode(), *ClusterFolder(cluster.dir).old_tokens(), leaked]
         Backup(Folder(str(folder)), tokens).checked_listing()
+    again = cluster.cli(
+        "backup", "unlock", folder, env={"DRUMLINE_RECOVERY_KEY": leaked.decode()}, check=False
+    )
+    assert "has retired that key" in again.stderr
     assert "has an old token" in cluster.cli("backup", "upgrade", folder, env=old, check=False).stderr
     shown = cluster.cli("backup", "upgrade", folder, env=old | {"DRUMLINE_TOKEN": new}).stdout
     assert recovery_key(new.encode()).decode() in shown and not Seal(Folder(str(folder)), [leaked]).find_key()

@@ -17,7 +17,7 @@ from drumline.launch.discovery import given_token
 from drumline.launch.failures import LaunchError
 from drumline.launch.folder import ClusterFolder
 from drumline.protocol.backup_messages import SyncBackup
-from drumline.system.encryption import RECOVERY_KEY
+from drumline.system.encryption import RECOVERY_KEY, RETIRED
 
 Where = Annotated[str, Argument(metavar="FOLDER_OR_S3_URL")]
 
@@ -77,6 +77,10 @@ def unlock(place: Where, dir: Dir = None) -> None:
     seal = Seal(found := _place(place, folder), [key := _recovery_key()])
     if not seal.find_key():
         raise LaunchError(f"{found.url} holds no backup that this recovery key opens")
+    if RETIRED + key in folder.old_tokens():  # Or the new token would be sealed under it.
+        raise LaunchError(
+            f"a change of token has retired that key. Run `drumline backup upgrade {found.url}`"
+        )
     with folder.locked():
         folder.keep_old_tokens([*seal.kept_tokens(), key])
     if damaged := seal.damaged_tokens():

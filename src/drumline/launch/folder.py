@@ -122,9 +122,7 @@ class ClusterFolder:
         replace_file(self.token_file, f"{prefix}{secrets.token_hex(32)}\n".encode())
 
     def keep_old_tokens(self, tokens: list[bytes]) -> None:
-        """A recovery key among them is in use again."""
-        kept = (each for each in self.old_tokens() if each.removeprefix(RETIRED) not in tokens)
-        self._write_old_tokens([*tokens, *kept])
+        self._write_old_tokens([*tokens, *self.old_tokens()])
 
     def _write_old_tokens(self, tokens: list[bytes]) -> None:
         replace_file(self.old_tokens_file, b"".join(line + b"\n" for line in dict.fromkeys(tokens)))

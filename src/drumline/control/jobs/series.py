@@ -26,7 +26,9 @@ class Series:
         self._outbox, self._jobs, self._keys = outbox, jobs, keys
         self._records = {record.id: record for record in records}
         self.on_stuck: Callable[[JobRecord, Submit, Error], None] = lambda record, request, error: None
-        self._waiting_until: dict[str, float] = {}  # By the key's digest.
+        # By the key's digest. One without a job may have been waiting under the last leader.
+        known = {*keys.elsewhere, *(digest_of(job.record.user_key) for job in jobs.all.values())}
+        self._waiting_until = {key: WAITING_S for each in records for key in each.places.keys() - known}
         jobs.join_series = self._join
         for record in (job.record for job in jobs.all.values()):
             if record.series and record.has_open_key and not record.place:  # 0.8.0 went by the jobs' ids.
