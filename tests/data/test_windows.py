@@ -79,6 +79,8 @@ def test_groups_of_times_equal_polars(connected, monkeypatch, seed):
     expected = query(in_order)
     if seed % 2:
         cut_small(monkeypatch, 20_000)
+    if is_rolling:  # The rows need no sort, and keep their order.
+        assert_frame_equal(query(dl.from_polars(frame)).collect(), expected, check_row_order=False)
     found = query(dl.from_polars(in_order if is_rolling else frame).repartition(5)).collect()
     if keys := [name for name in ("k", "half") if name in expected]:  # Polars leaves their order open.
         found, expected = (each.sort(keys, maintain_order=True) for each in (found, expected))
