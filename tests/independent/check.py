@@ -306,15 +306,24 @@ def actors_in_order(record):
         counts[life], current = count, life
 
 
+def end_of(record, fault):
+    ends = (each["time"] for each in record["healed"] if each["time"] >= fault["time"])
+    return min(ends, default=fault["time"] + LONGEST_HARM_S)
+
+
 def repeated_tops(record):
-    """A top runs again only after a fault, and never once a step has begun."""
+    """A top runs again only after a fault, and never once a step has begun. A death or load is no excuse."""
+    faults = (e for e in record["fault"] if ":" in e["what"] and not e["what"].startswith(("slow", "cancel")))
+    harms = [(fault["time"], end_of(record, fault)) for fault in faults]
     for (job,), tops in grouped(record["top began"], "job").items():
         attempts = {each["attempt"] for each in tops}
         steps = [e["attempt"] for e in record["step began"] if e.get("job") == job and "attempt" in e]
         if steps and max(attempts) > min(steps):
             yield f"{job} ran its top again, after a step had begun"
-        if len(attempts) > 1 and not record["fault"]:
-            yield f"{job} ran its top again, with no fault"
+        began = sorted({each["attempt"]: each["time"] for each in tops}.items())
+        for (_, since), (_, until) in itertools.pairwise(began):
+            if not any(start <= until + SKEW_S and since - SKEW_S <= end for start, end in harms):
+                yield f"{job} ran its top again, and no fault had harmed it"
 
 
 def programs_finish(record, kinds):

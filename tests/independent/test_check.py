@@ -126,6 +126,10 @@ DOCTORED = {
         "only_time_is_lost",
         lambda r: r["top began"].append(r["step began"][0] | {"attempt": 999}),
     ),
+    "a top that is lost for no reason": (
+        "only_time_is_lost",
+        lambda r: r["top began"].extend({"job": "j0", "attempt": at, "time": at} for at in (0, 1)),
+    ),
     "a job that gives up": ("only_time_is_lost", lambda r: r["exit"][0].update(code=75)),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),
     "an empty record": ("only_time_is_lost", lambda r: r.clear()),
