@@ -55,6 +55,7 @@ class Start:
 
 
 def fit(gang, job, folder, epochs, holds, attempt_id=None, model_for=None):
+    gang.per_process("job", "generation", "secret", "is_copy", "recorder", "token", "first_state", "has_slot")
     generation, rank, size = (job, gang.generation), gang.rank, gang.size
     # A user could not see the generation's random key, which a rank's copies share, or the saved state.
     secret, is_copy = gang._group._listener.key, gang._parts.replicating.handed is not None
