@@ -19,6 +19,7 @@ LONGEST_FAULT_S = 60  # With the repair that follows it.
 LONGEST_HARM_S = 20  # Without it.
 SKEW_S = 5  # A program may see a death before the controller does.
 WIDE_FAULTS = "blackout", "overlap", "unlink"  # These reach more machines than their target.
+MOST_TOPS = 3
 BLANK_STATE = digest(np.zeros(40_000))
 BULK_SUMS = [clients.BULK_ROWS] + [
     sum(range(clients.BULK_ROWS)) * n for n in range(1, clients.BULK_COLUMNS + 2)
@@ -312,18 +313,28 @@ def end_of(record, fault):
 
 
 def repeated_tops(record):
-    """A top runs again only after a fault, and never once a step has begun. A death or load is no excuse."""
+    """A top runs again, twice at most, only if a fault struck its machine while its process lived.
+
+    It never does once a step has begun. A death is no excuse by itself, and neither is load.
+    """
     faults = (e for e in record["fault"] if ":" in e["what"] and not e["what"].startswith(("slow", "cancel")))
-    harms = [(fault["time"], end_of(record, fault)) for fault in faults]
-    for (job,), tops in grouped(record["top began"], "job").items():
-        attempts = {each["attempt"] for each in tops}
+    harms = [(fault["time"], end_of(record, fault), fault) for fault in faults]
+    ends = {(e["job"], e["attempt"]): e["time"] + SKEW_S for e in record["top ended"]}
+    for (job,), noted in grouped(record["top began"], "job").items():
+        tops = [top for _, top in sorted({each["attempt"]: each for each in noted}.items())]
         steps = [e["attempt"] for e in record["step began"] if e.get("job") == job and "attempt" in e]
-        if steps and max(attempts) > min(steps):
+        if steps and tops[-1]["attempt"] > min(steps):
             yield f"{job} ran its top again, after a step had begun"
-        began = sorted({each["attempt"]: each["time"] for each in tops}.items())
-        for (_, since), (_, until) in itertools.pairwise(began):
-            if not any(start <= until + SKEW_S and since - SKEW_S <= end for start, end in harms):
-                yield f"{job} ran its top again, and no fault had harmed it"
+        if len(tops) > MOST_TOPS:
+            yield f"{job} ran its top {len(tops)} times"
+        for lost, later in itertools.pairwise(tops):
+            if not any(
+                began <= min(later["time"], ends.get((job, lost["attempt"]), math.inf))
+                and lost["time"] - SKEW_S <= ended
+                and (fault["what"].startswith(WIDE_FAULTS) or fault["target"] == lost.get("node"))
+                for began, ended, fault in harms
+            ):
+                yield f"{job} ran its top again, and nothing had harmed it on {lost.get('node')}"
 
 
 def programs_finish(record, kinds):

@@ -4,6 +4,7 @@ It is submitted as a single file, so it imports nothing from beside it.
 """
 
 import argparse
+import atexit
 import contextlib
 import functools
 import hashlib
@@ -47,12 +48,9 @@ def connect():
 
 def declare(record, name, fn):
     """A repeatable step that leaves evidence of having begun, as its program's top does."""
-    note(
-        record,
-        "top began",
-        job=os.environ.get("DRUMLINE_JOB"),
-        attempt=int(os.environ.get("DRUMLINE_ATTEMPT", 0)),
-    )
+    top = {"job": os.environ.get("DRUMLINE_JOB"), "attempt": int(os.environ.get("DRUMLINE_ATTEMPT", 0))}
+    note(record, "top began", node=os.environ.get("DRUMLINE_NODE"), **top)
+    atexit.register(note, record, "top ended", **top)
 
     @dl.step(repeatable=True, name=name)
     def noted():

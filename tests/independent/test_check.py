@@ -73,6 +73,38 @@ def lose_a_put_before_any_fault(record):
     record["put"].append({"kind": "put", "error": "DataLostError", "seed": 1, "time": 0})
 
 
+def repeat_a_top(record, at, times=2):
+    record["top began"] += [{"job": "j0", "attempt": n, "node": "m0", "time": at} for n in range(times)]
+
+
+def first_blackout(record):
+    return first(record, "fault", lambda fault: fault["what"].startswith("blackout"))
+
+
+def repeat_a_top_rightly(record):
+    repeat_a_top(record, (blackout := first_blackout(record))["time"])
+    assert not list(check.repeated_tops(record))
+    return blackout
+
+
+def repeat_a_top_that_had_ended(record):
+    assert {e["job"] for e in record["step began"]} <= {e["job"] for e in record["top ended"]}
+    ended_at = repeat_a_top_rightly(record)["time"] - check.SKEW_S - 1
+    record["top ended"].append({"job": "j0", "attempt": 0, "time": ended_at})
+
+
+def repeat_a_top_after_the_faults(record):
+    repeat_a_top(record, max(check.end_of(record, each) for each in record["fault"]) + check.SKEW_S + 1)
+
+
+def repeat_a_top_for(what, target):
+    def doctor(record):
+        record["fault"][:] = [repeat_a_top_rightly(record) | {"what": what, "target": target}]
+        assert any(each.startswith("j0 ") for each in check.repeated_tops(record))
+
+    return doctor
+
+
 def keep_one_disk(record):
     record["disks"][0]["disks"] = {"m0": record["disks"][0]["disks"]["m0"]}
 
@@ -126,9 +158,14 @@ DOCTORED = {
         "only_time_is_lost",
         lambda r: r["top began"].append(r["step began"][0] | {"attempt": 999}),
     ),
-    "a top that is lost for no reason": (
+    "a top that is lost for no reason": ("only_time_is_lost", lambda r: repeat_a_top(r, 0)),
+    "a top that is lost after its end": ("only_time_is_lost", repeat_a_top_that_had_ended),
+    "a top that is lost on a whole cluster": ("only_time_is_lost", repeat_a_top_after_the_faults),
+    "a top that is lost to load": ("only_time_is_lost", repeat_a_top_for("slow:driver", "m0")),
+    "a top that is lost to another machine": ("only_time_is_lost", repeat_a_top_for("kill:member", "m1")),
+    "a top that is lost again and again": (
         "only_time_is_lost",
-        lambda r: r["top began"].extend({"job": "j0", "attempt": at, "time": at} for at in (0, 1)),
+        lambda r: repeat_a_top(r, first_blackout(r)["time"], times=4),
     ),
     "a job that gives up": ("only_time_is_lost", lambda r: r["exit"][0].update(code=75)),
     "a hung program": ("only_time_is_lost", lambda r: r["exit"][0].update(code="hung")),

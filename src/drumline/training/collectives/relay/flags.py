@@ -63,9 +63,8 @@ class FlagAgreement:
         if self._leads and not self._twins:
             return flags if self._planned or is_late or call < self._alone_from else flags | wanted
         if self._leads and wanted & ~flags and not (self._proposal or self._planned):
-            self._proposal = _Proposal(
-                max(call, newest) + self._calls_ahead, wanted & ~flags, set(self._twins)
-            )
+            later = max(max(call, newest) + self._calls_ahead, self._alone_from)
+            self._proposal = _Proposal(later, wanted & ~flags, set(self._twins))
             self._tell_twins(Kind.PROPOSE, self._proposal)
         return flags
 
