@@ -49,6 +49,13 @@ class Disks:
         finally:
             subprocess.run(["fsfreeze", "--unfreeze", self._root / name], check=True)
 
+    def fill(self, name, leaving):
+        with open(self._root / name / "ballast", "wb") as file:
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(file.fileno(), 0, DISK_BYTES)
+            file.truncate(os.fstat(file.fileno()).st_size - leaving)
+        subprocess.run(["sync", "--file-system", self._root / name], check=True)
+
     def fail(self, name):
         """From now on, every call on it gives EIO."""
         folder = os.open(self._root / name, os.O_RDONLY)

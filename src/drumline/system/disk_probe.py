@@ -8,11 +8,11 @@ from typing import Literal
 FAILURES = errno.EROFS, errno.EIO, errno.EUCLEAN, errno.ESTALE
 
 
-def probe(folder: Path | str) -> Literal["is full", "refuses writes"] | None:
+def probe(folder: Path | str, size: int = 4096) -> Literal["is full", "refuses writes"] | None:
     """With a file that has no name, so that nothing is left. Where there are none, only silence shows."""
     try:
-        with open(os.open(folder, os.O_TMPFILE | os.O_WRONLY, 0o600), "wb", buffering=0) as file:
-            file.write(bytes(4096))
+        with open(os.open(folder, os.O_TMPFILE | os.O_WRONLY, 0o600), "wb") as file:
+            file.write(bytes(size))
     except OSError as error:
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             return "is full"

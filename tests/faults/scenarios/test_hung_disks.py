@@ -79,10 +79,12 @@ def fit(gang):
             model += gang.all_reduce(batch["id"].astype(float))
             if logs:
                 (gang.folder / "step").write_text(str(gang.step))
+            if saves and gang.step == 599:
+                (gang.folder / "model").write_bytes(bytes(16 << 20))
             time.sleep(0 if os.path.exists(go) else 0.5)
     return model[0]
 
-go, logs = sys.argv[1], sys.argv[2] == "logs"
+go, logs, saves = sys.argv[1], sys.argv[2] == "logs", sys.argv[2] == "saves"
 assert dl.train(fit, dl.range(1200), workers=int(sys.argv[3])).values[0] == sum(range(1200))
 """
 on_all_nodes = pytest.mark.parametrize("with_disk", [["n0", "n1", "n2"]], indirect=True, ids=[""])
@@ -113,6 +115,16 @@ def test_a_gang_leaves_a_disk_that_fails_under_its_folder(with_disk):
     (cluster.work / "go").touch()
     program.wait(240)
     assert "its disk refuses writes" in cluster.cli("events").stdout
+
+
+@on_all_nodes
+def test_a_gang_leaves_a_disk_that_has_room_only_for_small_files(with_disk):
+    cluster, disks = with_disk
+    program, members = saved_gang(cluster, "saves", "2")
+    disks.fill(members[0]["node"], leaving=2**20)
+    (cluster.work / "go").touch()
+    program.wait(240)
+    assert "its disk is full" in cluster.cli("events").stdout
 
 
 @on_all_nodes
