@@ -3,13 +3,14 @@
 import contextlib
 import json
 import socket
+import subprocess
 
 import pytest
 
 from tests.faults.hosts import Hosts
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.throttle import throttled
-from tests.support.waiting import wait_for
+from tests.support.waiting import PATIENCE_S, wait_for
 
 PROGRAM = """
 import json, os, signal, socket, sys, time
@@ -203,6 +204,17 @@ generation.spans_machines, performer.spans_machines, performer.movable_size = [l
 """
 
 
+def result_of_long(cluster, job):
+    """It must take steps in every minute. How long 40,000 take depends on the host's load."""
+    steps = None
+    while job.returncode is None:
+        before, steps = steps, [each["step"] for each in cluster.status()["gangs"]]
+        assert steps != before or job.returncode is not None, f"the gang stands still:\n{job.stderr}"
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            job.process.wait(PATIENCE_S)
+    return json.loads(job.wait().stdout.splitlines()[-1])
+
+
 @pytest.mark.parametrize("in_halves", [False, True], ids=["by a restart", "in halves"])
 def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
     cluster = make_cluster(nodes=2, slots=2)
@@ -226,6 +238,6 @@ def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster,
     with slow(cluster, "n1"):
         cluster.wait_for_status(has_left, "the gang to leave n1")
     released.touch()
-    values, generations = json.loads(job.wait().stdout.splitlines()[-1])
+    values, generations = result_of_long(cluster, job)
     assert generations == 2 - in_halves and "because node n1 is slow" in job.stderr
-    assert values == json.loads(cluster.run(program, "untimed", released).stdout.splitlines()[-1])[0]
+    assert values == result_of_long(cluster, cluster.start(program, "untimed", released))[0]
