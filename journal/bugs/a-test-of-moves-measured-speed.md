@@ -9,3 +9,5 @@
 The fixes do cost something. With one worker, that loop's step takes 105 to 110 microseconds of CPU where 0.8.0 takes 78 to 86 (three pairs, side by side). That is under 1% of the step above. The rest of the difference in those two pairs is unexplained.
 
 **Fix.** The test waits while the gang takes steps, and fails after a minute without one. Its workload, fault and assertions are unchanged, and the suite's limit of 600 s for a test still holds.
+
+An independent check (a model) agreed that the test was wrong. It noted that both failed runs were last at 7 to 9 ms a step, after their move. Whether a gang is slower after a move, and slower than on 0.8.0, has not been measured.
