@@ -37,3 +37,9 @@ with other rows, is refused if another job has changed it in between.
 - A job that replaces a partition, reads it again, and then writes rows from its first read. A merge whose key has no partition's column counts as replacing all.
 - A plan that reads the table, and also files to which the job had written older rows of it.
 - A Parquet query of named files, of over 16 tables, or beyond a table's last 2,000 folders, since a job's log must not grow with its input.
+
+## Changes by hand
+
+The seeded model of a table, `tests/data/test_table_model.py`, deletes and restores files by hand between its writes. Those changes look like another job's, so all six seeds met the refusal.
+The model now accepts it only after a change by hand, checks that nothing was written, reads again and repeats the write. The seeds' histories are unchanged.
+One of those refusals need not be: a read or write of a folder around a table is noted under that folder's name, and so does not count for the table.

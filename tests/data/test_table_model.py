@@ -1,5 +1,6 @@
 """Random writes, compactions and changes by hand. Each read must equal a plain model of the table."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -26,6 +27,7 @@ class History:
         self.name, self.options, self.random = name, {"storage_options": options}, random.Random(seed)
         self.files, self.path = (folder := Folder(name, options)).destination, folder.path
         self.model, self.backups, self.ids, self.put_back = {}, [], itertools.count(), set()
+        self.is_changed_by_hand = False
 
     def run(self, steps):
         changes = [self.write, self.compact, self.drop, self.back_up, self.restore, self.replace_some]
@@ -63,6 +65,20 @@ class History:
             if wanted or not re.search("no such file|no file matches", str(error)):
                 raise
 
+    def store(self, rows, folder, **options):
+        """A change by hand looks like another job's. A refusal writes nothing, and a new read lifts it."""
+        try:
+            rows.write_parquet(self.name + folder, **options, **self.options)
+        except dl.Error as error:
+            if not (self.is_changed_by_hand and "has changed since this job read it" in str(error)):
+                raise
+            state = self.random.getstate()
+            self.check(""), self.check(folder)
+            self.random.setstate(state)  # So that each seed keeps its history.
+            with contextlib.suppress(dl.InputError):  # It may be empty.
+                self.rows(folder).collect()
+            rows.write_parquet(self.name + folder, **options, **self.options)
+
     def write(self):
         ids, blocks = list(itertools.islice(self.ids, self.random.randint(1, 6))), self.random.randint(1, 3)
         rows = dl.range(len(ids), blocks).select(pl.col("id") + ids[0]).with_columns(day=pl.col("id") % 3)
@@ -86,7 +102,7 @@ class History:
             return
         print("replace", repr(table), days, ids := [next(self.ids)])
         rows = dl.from_polars(pl.DataFrame({"id": ids, "day": days[0]}))
-        rows.write_parquet(self.name + table, partitions={"day": days}, **self.options)
+        self.store(rows, table, partitions={"day": days})
         for day, contents in zip(days, [{"": ids}, {}], strict=True):
             self.replace(f"{table}/day={day}", contents)
 
@@ -94,7 +110,7 @@ class History:
         key = "day" if folder not in PARTITIONS and self.random.random() < 0.7 else None
         print("write", repr(folder), ids, key)
         rows = rows if key else rows.select("id")
-        rows.write_parquet(self.name + folder, partition_by=key, overwrite=overwrite, **self.options)
+        self.store(rows, folder, partition_by=key, overwrite=overwrite)
         by_day = {f"/day={day}": [id for id in ids if id % 3 == day] for day in range(3)}
         self.replace(folder, by_day if key else {"": ids})
 
@@ -113,6 +129,7 @@ class History:
 
     def delete(self, folder):
         print("delete", folder)
+        self.is_changed_by_hand = True
         self.files.delete_folder(self.path + folder)
         self.replace(folder, {})
 
