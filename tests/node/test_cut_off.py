@@ -140,3 +140,19 @@ async def test_on_several_hosts_only_evidence_renews_the_lease(rig, has_evidence
         assert process.ended.done() != has_evidence
     finally:
         await processes.kill_all()
+
+
+@with_rig
+async def test_a_look_keeps_the_peers_that_it_began_with(rig, monkeypatch):
+    def has_lost_leader():
+        if looks.append(None) or len(looks) > 2:
+            watch.heard = Heard(0, 0)
+        return True
+
+    watch, looks = CutOffWatch(KEY, "127.0.0.1", bool), []
+    monkeypatch.setattr(watch, "_has_lost_leader", has_lost_leader)
+    with contextlib.ExitStack() as serving:
+        watch.heard = Heard(0, 0, peers=[[start_peer("silent", serving)]])
+        async with asyncio.timeout(60):
+            await watch.wait()
+    assert len(looks) > SILENT_LOOKS

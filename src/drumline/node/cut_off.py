@@ -57,31 +57,30 @@ class CutOffWatch:
     async def _is_cut_off(self) -> bool:
         """False once a leader answers."""
         answers: dict[int, float] = {}
-        look, last_heard = 0, dict.fromkeys(range(len(self.heard.peers)), 0)
+        peers = self.heard.peers  # A late answer may name others meanwhile.
+        look, last_heard = 0, dict.fromkeys(range(len(peers)), 0)
 
         findings: dict[int, tuple[float, float]] = {}  # The last answers: when asked for, and what they said.
 
         def note(host: int, asked_at: float, led_s: float) -> None:
             answers[host] = max(answers.get(host, 0), led_s)
             findings[host] = asked_at, answers[host]
-            self._renew_on(findings)
+            self._renew_on(findings, len(peers))
 
         with BackgroundTasks() as tasks:
-            for host, addresses in enumerate(self.heard.peers):
+            for host, addresses in enumerate(peers):
                 for address in addresses:
                     tasks.spawn(self._keep_asking(address, partial(note, host)))
             while self._has_lost_leader():
                 last_heard |= dict.fromkeys(answers, look := look + 1)
-                silent = [
-                    self.heard.peers[host] for host, at in last_heard.items() if look - at > SILENT_LOOKS
-                ]
+                silent = [peers[host] for host, at in last_heard.items() if look - at > SILENT_LOOKS]
                 is_outnumbered = 2 * len(silent) > len(last_heard) and not self._reaches_most_controllers()
                 is_left_out = max(answers.values(), default=0) >= REJOINED_BY_S and look > SILENT_LOOKS
                 is_late = linux.boot_s() > self._answered_at + self.heard.ward_lease_s
                 is_overdue = linux.boot_s() > self._answered_at + self._patience_s(silent)
                 if is_overdue or (is_late and (is_outnumbered or is_left_out)):
                     return True
-                self._renew_on(findings)
+                self._renew_on(findings, len(peers))
                 answers.clear()
                 await asyncio.sleep(LOOK_S)
         return False
@@ -92,9 +91,9 @@ class CutOffWatch:
         lone, hosts = self.heard.lone_host, ({split_address(each)[0] for each in host} for host in silent)
         return LONE_REBOOT_S if lone and all(lone in each for each in hosts) else LEADER_TIMEOUT_S
 
-    def _renew_on(self, findings: dict[int, tuple[float, float]]) -> None:
+    def _renew_on(self, findings: dict[int, tuple[float, float]], peers: int) -> None:
         """As of the last moment at which most peers, counting itself, or most controllers had no leader."""
-        now, needed = linux.boot_s(), (len(self.heard.peers) + 1) // 2
+        now, needed = linux.boot_s(), (peers + 1) // 2
         if any(led_s >= REJOINED_BY_S and now - at < 2 * LOOK_S for at, led_s in findings.values()):
             return
         if not needed or self._reaches_most_controllers():
