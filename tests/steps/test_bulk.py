@@ -26,7 +26,7 @@ def test_a_sweep_stores_its_list_of_files_once(night):
             return calls
 
         def show():
-            name = os.listdir("logs")[150].encode()
+            name = sorted(os.listdir("logs"))[150].encode()  # No sample, whose name a plan has too.
             log = job_log.job_log()
             kept = [each for each in log.entries if each.kind != "deed" or each.attempt == log.caller.attempt]
             print("lists:", sum(log.body(each).count(name) for each in kept))
