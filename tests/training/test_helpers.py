@@ -410,15 +410,15 @@ def rows():
 def let_helpers_go_first(gang):
     """Returns a function that says how often they were started."""
     pieces, member = gang._parts.pieces, os.getpid()
-    compute = pieces._compute_own
+    compute = pieces._loop.compute
 
     def late(*arguments):
-        for team in pieces._helpers.values() if os.getpid() == member else ():
+        for team in pieces._helping._helpers.values() if os.getpid() == member else ():
             await_answers(team)
         compute(*arguments)
 
-    pieces._compute_own = late
-    return lambda: [(each._starts, each.obstacle) for each in pieces._helpers.values()]
+    pieces._loop.compute = late
+    return lambda: [(each._starts, each.obstacle) for each in pieces._helping._helpers.values()]
 
 
 def numpy_fit(gang, trouble, name=None):

@@ -18,7 +18,7 @@ from drumline.rpc.retry import attempts
 from drumline.runtime.tasks import verbs
 from drumline.system.garbage import current_frames
 from drumline.training import collectives
-from drumline.training.member.map_reduce import sharing
+from drumline.training.member.map_reduce import piece_loop
 from drumline.training.member.reporter import until_next_tick_s
 from drumline.training.messages import (
     HEARTBEAT_S,
@@ -81,7 +81,7 @@ def _look_at(thread: int, outer_frames: int, is_in_step: bool) -> tuple[Activity
     places = [(frame.f_code.co_filename, line) for frame, line in frames][::-1][outer_frames:]
     places = [place for place in places if not place[0].startswith(_TRAINERS)]
     ours = [path for path, _ in places if path.startswith(_OURS)]
-    if ours and ours[-1] == sharing.__file__:  # It has called the user's function for a piece.
+    if ours and ours[-1] == piece_loop.__file__:  # It has called the user's function for a piece.
         places = [place for place in places if not place[0].startswith(_OURS)]
     if any(path.startswith(_COLLECTIVES) for path, _ in places):
         return "peers", "", False
