@@ -70,6 +70,26 @@ def test_what_is_made_once_is_made_by_one_process(tmp_path):
     assert len(list(tmp_path.rglob("made"))) == 1
 
 
+BUSY_HOST = """
+from tests.support import apart
+apart.IdleCores.take, apart.FEWEST_AT_WORK, apart.TURN_S = lambda self: False, 1, 0
+"""
+ALONE = """
+import pathlib, pytest
+@pytest.mark.parametrize("case", range(3))
+def test_alone(case):
+    (mark := pathlib.Path(__file__).with_name("at work")).touch(exist_ok=False)
+    __import__("time").sleep(0.3)
+    mark.unlink()
+"""
+
+
+def test_on_a_busy_host_half_of_the_processes_work_and_all_tests_run(tmp_path):
+    (tmp_path / "conftest.py").write_text(BUSY_HOST)
+    (tmp_path / "test_third.py").write_text(ALONE)
+    assert "7 passed" in run(tmp_path, ALONE).stdout
+
+
 def test_only_a_slow_file_is_divided(tmp_path, monkeypatch):
     monkeypatch.setattr(order, "DURATIONS", durations := tmp_path / "durations.json")
     durations.write_text(f'{{"slow": {order.LONGEST_PART_S + 1}, "quick": {order.LONGEST_PART_S}}}')

@@ -1,8 +1,11 @@
-"""`--jobs N` runs each test file in a process of its own, N at a time.
+"""`--jobs N` runs each test file in a process of its own, up to N at a time.
 
 A test that connects to a cluster is that cluster's program. In a process that has imported the whole suite,
 each of its calls takes along the variables of 500 modules and has the nodes load PyTorch, which makes it
 three or four times slower. So this process only collects the tests, and shows the others' reports.
+
+Some tests keep ten cores busy, and some none. So while no core is idle, up to half of the processes wait
+between two tests. Otherwise the tests' clusters would miss their time limits whenever heavy ones meet.
 """
 
 import contextlib
@@ -18,7 +21,11 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.idle_cores import IdleCores
+
 LOOK_S = 0.05
+TURN_S = 10  # For so long after it has been let go on, a process begins tests without asking.
+FEWEST_AT_WORK = 4  # Or half of the processes. Others' load must not bring a run to a halt.
 LAST_WORDS_S = 60  # For a process to end once its tests have, or once it has been interrupted.
 SHOWN_CHARACTERS = 4000
 
@@ -27,7 +34,7 @@ class Leader:
     """`divide(tests)` gives the lists of tests that share a process, in the order in which they start."""
 
     def __init__(self, jobs, divide):
-        self._jobs, self._divide = jobs, divide
+        self._jobs, self._divide, self._idle_cores = jobs, divide, IdleCores()
 
     def pytest_sessionstart(self, session):
         """Rewriting assertions would be a third of the collection, for which all others wait."""
@@ -42,9 +49,13 @@ class Leader:
         waiting, running = deque(self._divide(session.items)), []
         try:
             while (waiting or running) and not (session.shouldfail or session.shouldstop):
-                while waiting and len(running) < self._jobs:
+                for each in running:
+                    if each.is_held and self._has_room(running):
+                        each.release()
+                while waiting and len(running) < self._jobs and self._has_room(running):
                     running.append(_Process(session.config, waiting.popleft()))
                 time.sleep(LOOK_S)
+                self._idle_cores.look()
                 running = [each for each in running if each.relay()]
         finally:
             for each in running:
@@ -55,6 +66,10 @@ class Leader:
             raise session.Failed(reason)
         return True
 
+    def _has_room(self, running):
+        at_work = sum(not each.is_held for each in running)
+        return at_work < max(FEWEST_AT_WORK, self._jobs // 2) or self._idle_cores.take()
+
 
 class _Process:
     def __init__(self, config, tests):
@@ -64,7 +79,7 @@ class _Process:
         order = {"file": str(tests[0].path), "tests": list(self._left)}
         (self._folder / "order").write_text(json.dumps(order))
         (self._folder / "reports").touch()
-        self._read_bytes = 0
+        self._read_bytes, self.is_held = 0, False
         options = f"--part={self._folder}", f"--basetemp={self._folder / 't'}"
         with open(self._folder / "output", "wb") as output:
             self._process = subprocess.Popen(
@@ -90,6 +105,10 @@ class _Process:
             self._fail_the_rest(code)
         return code is None
 
+    def release(self):
+        self.is_held = False
+        (self._folder / "go").touch()
+
     def interrupt(self):
         self._process.send_signal(signal.SIGINT)
 
@@ -106,6 +125,9 @@ class _Process:
             lines = [line for line in reports.read().splitlines(keepends=True) if line.endswith(b"\n")]
         self._read_bytes += sum(map(len, lines))
         return map(json.loads, lines)
+
+    def _on_asking(self, _):
+        self.is_held = True
 
     def _on_report(self, data):
         report = self._config.hook.pytest_report_from_serializable(config=self._config, data=data)
@@ -139,9 +161,20 @@ class Part:
         order = json.loads(Path(folder, "order").read_text())
         config.args, self._tests, self._pid = [order["file"]], set(order["tests"]), os.getpid()
         config.workerinput = {"workerid": Path(folder).name}  # Plugins then leave their files to the leader.
+        self._go, self._leader, self._released_at = Path(folder, "go"), os.getppid(), time.monotonic()
 
     def pytest_collection_modifyitems(self, items):
         items[:] = [item for item in items if item.nodeid in self._tests]
+
+    @pytest.hookimpl(wrapper=True, tryfirst=True)  # Before the test's time limit begins.
+    def pytest_runtest_protocol(self):
+        if time.monotonic() > self._released_at + TURN_S:
+            self._send("asking", None)
+            while not self._go.exists() and os.getppid() == self._leader:
+                time.sleep(LOOK_S)
+            self._go.unlink(missing_ok=True)
+            self._released_at = time.monotonic()
+        return (yield)
 
     def pytest_runtest_logreport(self, report):
         self._send(
