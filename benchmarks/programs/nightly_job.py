@@ -98,7 +98,9 @@ def fit(
                 first_step_at = first_step_at or time.time()
             given = clock()
             if piece_rows:
-                computed, sums = given, gang.map_reduce(sums_of, batch, piece_rows)
+                waited = gang._group.waited_s
+                sums = gang.map_reduce(sums_of, batch, piece_rows)
+                computed = clock() - (gang._group.waited_s - waited)
             else:
                 sums = model.backward(batch["x"], batch["y"])
                 computed = clock()

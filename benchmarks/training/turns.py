@@ -10,6 +10,7 @@ Each turn prints one JSON line, in milliseconds. It fails unless all rows were s
 """
 
 import argparse
+import contextlib
 import hashlib
 import subprocess
 import sys
@@ -22,6 +23,7 @@ import polars as pl
 
 import drumline as dl
 from benchmarks.harness import NIGHTLY, PROGRAMS, print_figures
+from benchmarks.training.row_traffic import A_FIFTH
 from drumline.training.collectives.pieces import MOST_PIECES
 
 sys.path[:0] = [str(NIGHTLY), str(PROGRAMS)]
@@ -35,11 +37,12 @@ class Design:
     replicas: int = 1
     min_workers: int = 0  # For a cluster with fewer slots than workers.
     rows: int = 0  # Whether it trains on the logs. If not, a row is one byte, and the inputs are constant.
+    fifth: int = 0  # Whether only a fifth of those stay on the members' machines, as at 40 TB.
     floats: int = 0  # Added to the gradient.
     step_rows: int = 524_288
     steps: int = 400
     warm: int = 60  # Steps that are not timed.
-    night: int = 0  # Whether it plans 3 million steps, and so can afford tries. It still ends after `steps`.
+    night: int = 0  # Whether it plans 3 million steps, and so can afford moves. It still ends after `steps`.
     series: int = 0  # Whether it also gives each second's mean and longest step, to show a fault's course.
 
     @classmethod
@@ -93,10 +96,10 @@ def take_turn(design: Design, rows: dl.Dataset | None) -> dict:
     options = {"replicas": design.replicas} if design.replicas > 1 else {}
     options |= {"min_workers": design.min_workers} if design.min_workers else {}
     options["slots_per_worker"] = design.slots
+    options["shuffle"] = "blocks" if design.rows else False
     began = time.time()
-    result = dl.train(
-        partial(fit, design=design), rows, workers=design.workers, shuffle=bool(design.rows), **options
-    )
+    with A_FIFTH if design.fifth else contextlib.nullcontext():
+        result = dl.train(partial(fit, design=design), rows, workers=design.workers, **options)
     first = result.values[0]
     assert {each["weights"] for each in result.values} == {first["weights"]}
     assert sum(each["rows"][1] for each in result.values) == first["rows"][0]
@@ -136,6 +139,8 @@ def main() -> None:
     if args.data:
         rows = rows_of_copies(args.data, args.copies) if args.copies else feature_rows(args.data)
     with dl.connect():
+        if rows is not None:
+            rows = rows.materialize()  # Once, so that no turn's steps share their cores with the making.
         for text in args.designs * args.rounds:
             if text.startswith("!"):
                 subprocess.run(text[1:], shell=True, check=True)
