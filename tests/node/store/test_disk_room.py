@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from drumline.node.store.service import StoreService
+from drumline.protocol.store_messages import Keep
 from drumline.storage import spill_files
 from drumline.system import encryption
 
@@ -50,3 +51,26 @@ def test_a_refused_checkpoint_has_jobs_make_room_and_leave_it(disk, tmp_path):
     asked, disk.f_bavail = [], 20
     asyncio.run(store_checkpoint())
     assert asked == [(None, 40 * MIB)] * 2
+
+
+@pytest.mark.parametrize("keep", [None, Keep.RECOVERY])
+@pytest.mark.parametrize("written_mib", range(3))
+def test_a_read_that_a_full_disk_holds_up_takes_the_first_room_in_memory(disk, tmp_path, written_mib, keep):
+    async def fetch(offset, target):
+        assert offset == sum(fetched)
+        fetched.append(len(target))
+        target[:] = data[offset : offset + len(target)]
+        disk.f_bavail *= offset < written_mib * MIB
+
+    async def read():
+        store = StoreService(tmp_path, 8 * MIB, bytes(32), "127.0.0.1", None, lambda _: None)
+        space = store._space
+        earlier = await space.reserve(7 * MIB, None)
+        extent = await space.fill(len(data), keep, fetch, on_full=lambda _: space.unpin(earlier))
+        assert space.read(extent, 0, len(data)) == data
+        space.unpin(extent)
+        assert store.stored_bytes == store.spilled_bytes == 0
+        store.close()
+
+    data, fetched = os.urandom(2 * MIB + 77), []
+    asyncio.run(read())

@@ -86,9 +86,8 @@ class Space:
         assert extent is not None
         try:
             if extent.on_disk:
-                await self._fill_file(extent, fetch, on_full)
-            else:
-                await fetch(0, self.in_arena(extent, 0, size))
+                return await self._fill_file(extent, fetch, on_full)
+            await fetch(0, self.in_arena(extent, 0, size))
         except Exception:
             self.unpin(extent)
             raise
@@ -175,8 +174,8 @@ class Space:
             return work()
         return await self._loop.run_in_executor(self._disk, work)
 
-    async def _fill_file(self, extent: Extent, fetch: Fetch, on_full: Callable[[int], None]) -> None:
-        """By way of memory, since only sealed bytes go to the disk."""
+    async def _fill_file(self, extent: Extent, fetch: Fetch, on_full: Callable[[int], None]) -> Extent:
+        """By way of memory, since only sealed bytes go to the disk. The arena may have room before that."""
         staging = memoryview(bytearray(min(extent.size, STAGING_BYTES)))
         for offset in range(0, max(extent.size, 1), STAGING_BYTES):
             await fetch(offset, part := staging[: extent.size - offset])
@@ -186,9 +185,28 @@ class Space:
                     break
                 except OSError as error:
                     problem = str(error)
-                    on_full(extent.size)
+                if other := await self.reserve(extent.size, extent.keep, memory_only=True):
+                    return await self._go_on_in(other, extent, offset, part, fetch)
+                on_full(extent.size)
             else:
                 raise OutOfSpaceError(f"no room for {extent.size:,} bytes in the store or on disk: {problem}")
+        return extent
+
+    async def _go_on_in(
+        self, extent: Extent, begun: Extent, offset: int, unwritten: memoryview, fetch: Fetch
+    ) -> Extent:
+        """Takes over from a file that has `offset` bytes, since a stream gives each only once."""
+        target, fetched = self.in_arena(extent, 0, extent.size), offset + len(unwritten)
+        try:
+            await self.off_loop([begun], partial(self.read_into, begun, 0, target[:offset]))
+            target[offset:fetched] = unwritten
+            if fetched < extent.size:
+                await fetch(fetched, target[fetched:])
+        except Exception:
+            self.unpin(extent)
+            raise
+        self.unpin(begun)
+        return extent
 
     def _perform(self, effects: list[Effect]) -> None:
         self.memory.show_taken_room()
