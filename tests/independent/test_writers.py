@@ -86,7 +86,8 @@ def seek(record, after_s, found):
 
 def make_again(record):
     seek(record, 0, found=True)
-    record["outlasted"][0]["renewed"] = ["renewed"]
+    key = record["name sought"][0]["key"]  # Another night may really have looked too late to reuse them.
+    next(each for each in record["outlasted"] if each["key"] == key)["renewed"] = ["renewed"]
 
 
 def begin_a_run_twice(record):
