@@ -6,7 +6,9 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.support.waiting import wait_for
+import psutil
+
+from tests.support.waiting import PATIENCE_S, wait_for
 
 EXAMPLE = Path(__file__).parents[2] / "examples/recurring"
 DAYS = [f"2027-01-{day:02}" for day in range(5, 12)]
@@ -42,10 +44,17 @@ class Week:
         return self.cluster.start_cli("submit", *options, *more, self._program, "--", *arguments)
 
     def begin(self, day):
+        """Eight processes start in turn, so their limit is in CPU time, which other tests cannot use up."""
         self.slow.touch()
-        night = self.submit(day)
+        before_s, night = self._cpu_s(), self.submit(day)
+        night.wait_for_output("step features").wait_for_output("step train")
         self.wait_for_run(day, lambda run: (run["saved_step"] or 0) > 20)
+        assert self._cpu_s() - before_s < PATIENCE_S
         return night
+
+    def _cpu_s(self):
+        """Of the nodes, and of their children that have ended."""
+        return sum(sum(psutil.Process(self.cluster.pid(f"n{at}")).cpu_times()[:4]) for at in range(3))
 
     def wait_for_run(self, day, condition):
         def find(status):
