@@ -13,6 +13,7 @@ import pytest
 
 from drumline.system.garbage import making_lasting_objects
 from tests.support import apart, fake_s3, network
+from tests.support.close_calls import CloseCalls
 from tests.support.cluster import Cluster
 from tests.support.early_failures import EarlyFailures
 from tests.support.no_skips import NoSkips
@@ -67,6 +68,7 @@ def pytest_configure(config):
         config.pluginmanager.register(QuickRun())
     if config.getoption("no_skips"):
         config.pluginmanager.register(NoSkips())
+    config.pluginmanager.register(CloseCalls())
     if config.get_verbosity() >= 0:
         config.pluginmanager.register(EarlyFailures(config))
 

@@ -70,6 +70,13 @@ def test_what_is_made_once_is_made_by_one_process(tmp_path):
     assert len(list(tmp_path.rglob("made"))) == 1
 
 
+def test_a_wait_that_nearly_ran_out_is_shown(tmp_path):
+    source = "from tests.support.waiting import note_wait\n"
+    source += "def test_it(): note_wait('far', 1, 9), note_wait('near', 8, 9)"
+    shown = run(tmp_path, source).stdout
+    assert "8 of 9 s for near: test_first.py::test_it" in shown and "for far" not in shown
+
+
 BUSY_HOST = """
 from tests.support import apart
 apart.IdleCores.take, apart.FEWEST_AT_WORK, apart.TURN_S = lambda self: False, 1, 0

@@ -43,7 +43,7 @@ from tests.faults.sickness import SICKNESSES, HostsWithDisks, SickHosts
 from tests.faults.trial import RESIZING, SMALL, TABLES, Job, Trial, generate_logs, prepare
 from tests.support.cluster import Cluster
 from tests.support.network import namespaces_work
-from tests.support.waiting import wait_for
+from tests.support.waiting import note_wait, wait_for
 
 TOO_LATE = "after train returned"
 MOVE_S = 2  # From a new copy's start, about until it has taken over.
@@ -97,6 +97,7 @@ def run_seed(seed, job, folder, draw=draw):
             events = cluster.cli("events", check=False).stdout
             outcome.takeovers = events.count("copy took over") + events.count("gang moved")
             outcome.recoveries_s = recoveries_s(trial.record)
+            note_wait("a step after a repair", max(outcome.recoveries_s, default=0), RECOVERY_S)
             if late := [s for s in outcome.recoveries_s if s > RECOVERY_S]:
                 outcome.problems["recovery"] = [f"the job went on {s:.0f} s after a repair" for s in late]
             if outcome.is_notable:

@@ -30,5 +30,6 @@ class IdleCores:
         return has_room
 
     def _read_idle_s(self):
+        """Less what a virtual machine's host has stolen, since its idle cores are then none to be had."""
         times = enumerate(psutil.cpu_times(percpu=True))
-        return sum(each.idle + each.iowait for core, each in times if core in self._cores)
+        return sum(each.idle + each.iowait - each.steal for core, each in times if core in self._cores)

@@ -14,7 +14,7 @@ import psutil
 from drumline.launch.processes import occupied_groups
 from drumline.system.linux import stat_of
 from tests.support.machines import signal_machines
-from tests.support.waiting import PATIENCE_S, wait_for
+from tests.support.waiting import PATIENCE_S, note_wait, wait_for
 
 SHOWN_CHARACTERS = 8000
 OWNER = "PYTEST_PID"  # This variable tells a test's processes from those of tests beside it.
@@ -139,7 +139,9 @@ class Program:
     def wait(self, timeout=180, check=True):
         """With `check`, fail unless it ends with 0."""
         with self._showing_output():
+            began = time.monotonic()
             self.process.wait(timeout)
+            note_wait("a program's end", time.monotonic() - began, timeout)
             assert not check or self.returncode == 0, f"it ended with {self.returncode}"
         return self
 
