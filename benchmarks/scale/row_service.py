@@ -15,6 +15,7 @@ import polars as pl
 import uvloop
 
 from benchmarks.harness import print_figures
+from drumline.data.operators.work import Output, Part
 from drumline.data.stored_block import Blocks, Chunking
 from drumline.rpc.auth import Gate
 from drumline.rpc.channel import Channel
@@ -45,9 +46,9 @@ def ask(pipe, args) -> None:
 
 async def answer(pipe, args) -> dict:
     _, layout = encode(pl.DataFrame({"x": np.random.default_rng(0).random((100, 19), np.float32)}))
-    part = SimpleNamespace(rows=args.block_rows, size=ROW_BYTES * args.block_rows, digest="a" * 32)
-    part.layout, part.chunking = layout, Chunking(ROW_BYTES * CHUNK_ROWS, 73_000)
-    output = SimpleNamespace(parts=[part] * args.blocks)
+    chunking = Chunking(ROW_BYTES * CHUNK_ROWS, 73_000)
+    part = Part(args.block_rows, ROW_BYTES * args.block_rows, "a" * 32, b"", 1, layout, chunking)
+    output = Output((part,) * args.blocks)
 
     class Stream:
         failed = asyncio.get_running_loop().create_future()
