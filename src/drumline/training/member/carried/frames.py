@@ -43,9 +43,14 @@ def calls_below(top: FrameType | None) -> list[ActiveCall]:
 def read_variables(frame: FrameType) -> dict[str, Any]:
     view = frame.f_locals
     variables = dict(view)
-    if sys.version_info < (3, 13) and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-        view.clear()  # It is a copy, which would keep old values alive.
+    if shows_a_copy(frame):
+        view.clear()
     return variables
+
+
+def shows_a_copy(frame: FrameType) -> bool:
+    """Whether its `f_locals` is one, which would keep old values alive."""
+    return sys.version_info < (3, 13) and bool(frame.f_code.co_flags & inspect.CO_OPTIMIZED)
 
 
 def write_variables(frame: FrameType, values: Mapping[str, Any]) -> None:

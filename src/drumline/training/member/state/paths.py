@@ -38,7 +38,7 @@ class Variables(dict[FrameType, dict[str, Any]]):
         """None if it leads nowhere."""
         value = self.root_of(way)
         for key in way.keys[1:]:
-            value = _entry(value, key)
+            value = entry_of(value, key)
         return value
 
 
@@ -102,16 +102,21 @@ def _entries(holder: Any) -> list[tuple[Any, Any]]:
     return [item for item in contents(holder, kind).items() if type(item[1]) not in PLAIN]
 
 
-def _entry(holder: Any, key: Any) -> Any:
-    """This runs in every step, so a container is not copied. No method of a subclass runs."""
+def entry_of(holder: Any, key: Any) -> Any:
+    """This may run in every step, so a container is not copied. No method of a subclass runs."""
     cls: Any = type(holder)
     if issubclass(cls, dict):
         return dict.get(holder, key)
     if issubclass(cls, list | tuple) and type(key) is int:
         base: Any = list if issubclass(cls, list) else tuple
         return base.__getitem__(holder, key) if 0 <= key < base.__len__(holder) else None
-    kind = kind_of(holder)
-    is_plain = kind == "attributes" and cls.__dictoffset__ and cls.__getattribute__ is object.__getattribute__
-    if is_plain and key in holder.__dict__:
+    if is_plain_instance(holder) and key in holder.__dict__:
         return holder.__dict__[key]
-    return contents(holder, kind).get(key)
+    return contents(holder, kind_of(holder)).get(key)
+
+
+def is_plain_instance(holder: Any) -> bool:
+    """Whether its `__dict__` may be asked for its attributes."""
+    cls: Any = type(holder)
+    is_open = cls.__dictoffset__ and cls.__getattribute__ is object.__getattribute__
+    return bool(is_open) and kind_of(holder) == "attributes"
