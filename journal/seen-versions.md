@@ -36,10 +36,13 @@ with other rows, is refused if another job has changed it in between.
 
 - A job that replaces a partition, reads it again, and then writes rows from its first read. A merge whose key has no partition's column counts as replacing all.
 - A plan that reads the table, and also files to which the job had written older rows of it.
-- A Parquet query of named files, of over 16 tables, or beyond a table's last 2,000 folders, since a job's log must not grow with its input.
+- A Parquet query beyond its last 2,000 folders, since a job's log must not grow with its input.
+- A query of named files, if another library only adds a file beside them. Listing their folders would see it, but one named file may have a million neighbours. So the read notes which write made them, which tells of each commit.
 
 ## Changes by hand
 
 The seeded model of a table, `tests/data/test_table_model.py`, deletes and restores files by hand between its writes. Those changes look like another job's, so all six seeds met the refusal.
 The model now accepts it only after a change by hand, checks that nothing was written, reads again and repeats the write. The seeds' histories are unchanged.
-One of those refusals need not be: a read or write of a folder around a table is noted under that folder's name, and so does not count for the table.
+
+A deleted folder is no longer refused, since a commit leaves a receipt and takes the partition's slip out, and a hand does neither. The price is that a write may bring back a folder which another library has deleted, as in 0.8.0.
+An added file is still refused: the job's own call of Polars and another job's leave the same bytes, and the write would delete those rows.

@@ -104,15 +104,6 @@ def test_a_read_in_a_plain_programs_child_counts(connected, tmp_path):
         dl.from_polars(rows).write_parquet(tmp_path, partition_by="day", overwrite=True)
 
 
-@is_open(pytest.fail.Exception, "only a query of whole folders is noted")
-def test_rows_that_were_collected_from_named_files_undo_no_commit(connected, tmp_path):
-    dl.range(2).write_parquet(tmp_path)
-    rows = dl.read_parquet(list(tmp_path.glob("*.parquet"))).collect()
-    connected.run(f"import drumline as dl; dl.range(5).write_parquet('{tmp_path}', overwrite=True)")
-    with pytest.raises(dl.Error, match="would undo"):
-        dl.from_polars(rows).write_parquet(tmp_path, overwrite=True)
-
-
 @is_open(AssertionError, "each step of a program that is not submitted is a job of its own")
 def test_a_plain_runs_steps_keep_the_version_that_an_earlier_one_opened(connected):
     dl.range(3).keep("between-steps", days=1)

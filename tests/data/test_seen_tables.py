@@ -1,11 +1,13 @@
 """No `write_parquet` undoes what another job has committed since this one read the table."""
 
 import contextlib
+import shutil
 
 import polars as pl
 import pytest
 
 import drumline as dl
+from tests.support import fake_s3
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
 
@@ -85,3 +87,53 @@ def test_a_read_that_no_written_row_rests_on_refuses_nothing(table, rival):
 def test_a_file_that_the_read_left_out_is_no_change(table, odd):
     pl.select(id=pl.lit(7, pl.Int64)).write_parquet(table / odd / "a.parquet", mkdir=True)
     put(dl.read_parquet(table if odd.endswith("tmp") else table / "day=2").collect(), table)
+
+
+@pytest.mark.parametrize("how", [each for each in RIVALS if each != "is a library"])
+@pytest.mark.parametrize("source", ["files", "pattern", "folder around", "many tables"])
+def test_rows_undo_no_commit_however_their_files_were_named(table, rival, source, how):
+    others = [table.parent / f"other{at}" for at in range(17 * (source == "many tables"))]
+    for each in others:
+        pl.DataFrame({"id": [0]}).write_parquet(each / "day=1/a.parquet", mkdir=True)
+    named = {"files": list(table.glob("*/*.parquet")), "pattern": table / "*/part-*.parquet"}
+    named["folder around"] = table.parent
+    old = dl.read_parquet(named.get(source, [table, *others]), hive_partitioning=True).collect()
+    rival(2, how)
+    put(old, table, 1)
+    with refusal():
+        put(old, table, 2)
+    put(dl.read_parquet(table).collect(), table)
+
+
+def test_a_write_of_the_folder_around_a_table_undoes_no_commit(table, rival):
+    old = dl.read_parquet(table).collect()
+    rival(2)
+    with refusal():
+        put(old, table.parent)
+
+
+@pytest.mark.parametrize("first", ["inner", "outer"])
+def test_a_jobs_own_write_around_or_within_a_table_is_no_change(table, first):
+    folders = [table, table.parent][:: 1 if first == "inner" else -1]
+    rows = dl.read_parquet(folders[0]).collect()
+    for folder in folders[1], folders[0]:
+        put(rows, folder)
+    assert dl.read_parquet(folders[0]).count() == 2
+
+
+@pytest.mark.parametrize(("deleted", "day"), [("", None), ("day=2", None), ("day=2", 2)])
+def test_a_deletion_by_hand_is_no_commit(table, deleted, day):
+    rows = dl.read_parquet(table).collect()
+    shutil.rmtree(table / deleted)
+    put(rows, table, day)
+    assert dl.read_parquet(table).count() == 2
+
+
+def test_a_read_counts_only_for_its_own_store(s3_store):
+    with fake_s3.serve() as other:
+        for store in s3_store, other:
+            dl.range(2).write_parquet("s3://b/two-stores", storage_options=store.options())
+        rows = dl.read_parquet("s3://b/two-stores", storage_options=s3_store.options()).collect()
+        dl.from_polars(rows).write_parquet(
+            "s3://b/two-stores", overwrite=True, storage_options=other.options()
+        )

@@ -8,10 +8,13 @@ See journal/seen-versions.md.
 import pickle
 from collections.abc import Collection, Iterable
 from contextlib import suppress
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 from drumline.data.files.hive import partition_of
+from drumline.data.files.lost_partitions import table_of
 from drumline.data.files.partition_choice import Window
+from drumline.data.files.receipts import is_within
 from drumline.runtime.replay import effects, facts
 from drumline.runtime.variables.following import follower
 
@@ -29,6 +32,13 @@ class Read(NamedTuple):
 class Seen(NamedTuple):
     kind: str
     key: str
+    nests: bool = False  # A read or a write of a folder around or within this one counts too.
+    known: list[facts.Fact] | None = None  # If they have been fetched.
+
+    def noted(self, with_redone: bool = False) -> list[facts.Fact]:
+        if self.known is None:
+            return facts.find(self.kind, self.key, with_redone, self.nests)
+        return [each for each in self.known if with_redone or not each.is_redone]
 
     def read(self, version: object, folders: Collection[str] = WHOLE, window: Window | None = None) -> None:
         # An executor's rows come from a plan, and a worker's import repeats the program's.
@@ -44,21 +54,22 @@ class Seen(NamedTuple):
 
     def _note(self, deed: str, version: object, folders: Collection[str], window: bytes = b"") -> None:
         value = deed, version, tuple(sorted(folders)) if len(folders) <= _MOST_FOLDERS else WHOLE, window
-        for fact in reversed(facts.find(self.kind, self.key)) if deed == _READ else ():
-            if fact.value == value and fact.step != "program":  # That may be redone without its steps.
+        for fact in reversed(self.noted()) if deed == _READ else ():
+            # The program may be redone without its steps.
+            if (fact.key, fact.value) == (self.key, value) and fact.step != "program":
                 return
             if fact.value[0] != _READ:
                 break
-        facts.note(self.kind, self.key, value)
+        facts.note(self.kind, self.key, value, nests=self.nests)
 
     def versions(self) -> list[Any]:
         """All that the job has read."""
-        return [fact.value[1] for fact in facts.find(self.kind, self.key) if fact.value[0] == _READ]
+        return [fact.value[1] for fact in self.noted() if fact.value[0] == _READ]
 
     def reads(self, folders: Collection[str] = WHOLE) -> dict[str, list[Read]]:
         """For each of these partitions, those on which the job's next write of it may rest, oldest first."""
         reads, ended = {each: list[Read]() for each in folders}, set[str]()
-        for fact in facts.find(self.kind, self.key):
+        for fact in self.noted():
             deed, version, own, window = fact.value
             if deed != _READ:
                 ended |= {each for each in folders if _is_within(each, own)}
@@ -70,7 +81,7 @@ class Seen(NamedTuple):
 
     def own(self, folder: str | None = None) -> list[Any]:
         """The job's own versions, which outlast a `--redo`. With a folder, those that replaced it."""
-        noted = (fact.value for fact in facts.find(self.kind, self.key, with_redone=True))
+        noted = (fact.value for fact in self.noted(with_redone=True))
         written = ((version, own) for deed, version, own, _ in noted if deed == _WROTE)
         return [version for version, own in written if folder is None or _is_within(folder, own)]
 
@@ -80,12 +91,25 @@ def is_noted_exactly(folders: Collection[str], window: Window | None) -> bool:
 
 
 def _is_within(folder: str, others: Iterable[str]) -> bool:
-    return any(partition_of(each).items() <= partition_of(folder).items() for each in others)
+    return any(partition_of(each).items() <= partition_of(folder).items() for each in _around(folder, others))
 
 
 def _may_overlap(folder: str, others: Iterable[str]) -> bool:
     own = partition_of(folder)
-    return any(all(own.get(key, text) == text for key, text in partition_of(e).items()) for e in others)
+    return any(
+        all(own.get(key, text) == text for key, text in partition_of(e).items())
+        for e in _around(folder, others)
+    )
+
+
+def _around(folder: str, others: Iterable[str]) -> Iterable[str]:
+    """Those whose tables have the folder."""
+    return (each for each in others if is_within(f"/{folder}", _table_of(each)))
+
+
+@lru_cache(maxsize=1 << 12)
+def _table_of(folder: str) -> str:
+    return table_of(f"/{folder}".rstrip("/"))
 
 
 def _within_window(folders: list[str], window: bytes) -> Collection[str]:

@@ -37,7 +37,7 @@ from drumline.errors import InputError, PlanError, ResumeError
 from drumline.places.leftovers import is_partition
 from drumline.places.storage import File, Storage, absolute_path
 from drumline.runtime.context import in_worker
-from drumline.s3.client import SCHEME
+from drumline.s3.client import SCHEME, S3Client
 from drumline.system.garbage import making_lasting_objects
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
@@ -170,7 +170,7 @@ class Listing:
                 if any(self._finish_write(finish_committed, path) for path in search.stagings):
                     continue
                 if len(self.named) == 1 and not (self._glob and WILDCARD.search(self.named[0])):
-                    note_missing(self.named[0])  # That there are no rows is also something to build on.
+                    note_missing(self.named[0], self._s3)  # That there are no rows is something to build on.
                 raise InputError(*error.args) from None
             strays, doubtful = search.late_copies()
             if late is not None:
@@ -233,8 +233,12 @@ class Listing:
                 "that are left, pass a list of them."
             )
 
+    @property
+    def _s3(self) -> S3Client | None:
+        return self.storage.client if isinstance(self.storage, S3Storage) else None
+
     def _finish_write(self, finish: Callable[[Destination, str], bool | None], path: str) -> bool | None:
-        destination = Destination(self.storage.client if isinstance(self.storage, S3Storage) else None)
+        destination = Destination(self._s3)
         try:
             return finish(destination, path.removeprefix(SCHEME))
         except OSError as error:
@@ -270,10 +274,9 @@ class Listing:
         """Versions are left out: a run must resume from another host's copy, or from a restored one."""
         files, roots, lost = self._look(window, late=(late := set[str]()))
         pinned = encode_pins(files := window.files_among(files) if window else files)
-        if all(each in roots or os.path.basename(each) in _ALL_FILES for each in self.named):
-            note_read(
-                [*(file.path for file in files), *late], roots if roots == {*self.named} else (), window
-            )
+        has_all = all(each in roots or os.path.basename(each) in _ALL_FILES for each in self.named)
+        whole = (roots if roots == {*self.named} else ()) if has_all else None
+        note_read([*(file.path for file in files), *late], whole, window, self._s3)
         self._earlier = self._known() if window else {}
         self._latest = pinned, files
         if lost or self.losses_at(pinned):

@@ -114,13 +114,13 @@ class Folder:
         self.before += [entry for entry in first if os.path.dirname(entry.path) in own]
 
     def note_own(self, tag: str) -> None:
-        if (seen := seen_of(table := table_of(self.url))).versions():
+        if (seen := seen_of(table := table_of(self.url), self.destination.s3)).versions():
             own, names = self.url[len(table) + 1 :], self.named.names.values() if self.named else ()
             seen.wrote(tag, ["/".join((own, *each)) for each in product(*names)])
 
     def check_has_seen(self, is_stored: bool) -> None:
         """Refuses to undo what another job has committed since this one read it."""
-        seen, table = seen_of(table_of(self.url)), table_of(self.path)
+        seen, table = seen_of(table_of(self.url), self.destination.s3), table_of(self.path)
 
         def replaced(folders: set[str]) -> Iterator[str]:
             whole = (f"{table}/{each}".rstrip("/") for each in folders)
@@ -128,7 +128,18 @@ class Folder:
                 e[len(table) + 1 :] for e in self.within_named(f for f in whole if is_within(f, self.path))
             )
 
-        if found := unseen_change(seen, (entry.path[len(table) + 1 :] for entry in self.before), replaced):
+        @functools.cache
+        def with_slips() -> set[str]:
+            slips = *(slip_at(entry.path) for entry in self.slips), *self.slips_of_empty()
+            return {each.partition for each in slips if each}
+
+        def droppers(folder: str) -> Iterable[str]:
+            """A commit leaves a receipt, and takes the slip out. A deletion by hand does neither."""
+            is_lost = f"{table}/{folder}" in with_slips()
+            return () if is_lost else (each.write.tag for each in self.receipts)
+
+        paths = (entry.path[len(table) + 1 :] for entry in self.before)
+        if found := unseen_change(seen, paths, replaced, droppers):
             seen.refused()
             raise Error(
                 f"write_parquet: {table_of(self.url)}/{found[0]} has changed since this job read it, and the "

@@ -19,6 +19,7 @@ class Fact(NamedTuple):
     value: Any
     step: str  # The step that noted it, or "program".
     is_redone: bool = False  # That step has since begun again.
+    key: str = ""
 
 
 class _Place(NamedTuple):
@@ -33,14 +34,14 @@ _unlogged: list[dict[str, Any]] = []
 _noting = threading.Lock()
 
 
-def note(kind: str, key: str, value: object, pins: bool | None = None) -> None:
+def note(kind: str, key: str, value: object, pins: bool | None = None, nests: bool = False) -> None:
     """Returns once it is durable. The value must be small, and is not sealed. `pins` is `NoteCall`'s."""
     if in_worker():
-        return call_in_session(None, note, kind, key, value, pins)
+        return call_in_session(None, note, kind, key, value, pins, nests)
     place = _place()
     fields = {"kind": kind, "key": key, "value": value, "step": place.step, "begun": place.begun}
     with _noting:
-        if _fields_of(kind, key, place)[-1:] == [fields]:
+        if _fields_of(kind, key, place, nests)[-1:] == [fields]:
             return
         if place.cluster:
             job_log().add_fact(fields, pins)
@@ -50,12 +51,13 @@ def note(kind: str, key: str, value: object, pins: bool | None = None) -> None:
             _unlogged.append(fields)
 
 
-def find(kind: str, key: str, with_redone: bool = False) -> list[Fact]:
-    """Oldest first."""
+def find(kind: str, key: str, with_redone: bool = False, nests: bool = False) -> list[Fact]:
+    """Oldest first. With `nests` the key is a folder, and those around it and within it count too."""
     if in_worker():
-        return call_in_session(None, find, kind, key, with_redone)
+        return call_in_session(None, find, kind, key, with_redone, nests)
     place = _place()
-    found = (Fact(e["value"], e["step"], e["begun"] in place.redone) for e in _fields_of(kind, key, place))
+    noted = _fields_of(kind, key, place, nests)
+    found = (Fact(e["value"], e["step"], e["begun"] in place.redone, e["key"]) for e in noted)
     return [each for each in found if with_redone or not each.is_redone]
 
 
@@ -81,7 +83,7 @@ def _place() -> _Place:
     return _Place() if is_elsewhere or (place.file and not os.path.exists(place.file)) else place
 
 
-def _fields_of(kind: str, key: str, place: _Place) -> list[dict[str, Any]]:
+def _fields_of(kind: str, key: str, place: _Place, nests: bool) -> list[dict[str, Any]]:
     if place.cluster:
         noted = job_log().facts()
     elif place.file:
@@ -89,7 +91,11 @@ def _fields_of(kind: str, key: str, place: _Place) -> list[dict[str, Any]]:
         noted = [pickle.loads(bytes.fromhex(line)) for line in lines]
     else:
         noted = _unlogged
-    return [each for each in noted if (each["kind"], each["key"]) == (kind, key)]
+    return [e for e in noted if e["kind"] == kind and (e["key"] == key or (nests and _nest(e["key"], key)))]
+
+
+def _nest(folder: str, other: str) -> bool:
+    return folder.startswith(f"{other}/") or other.startswith(f"{folder}/")
 
 
 def _append(file: str, noted: list[dict[str, Any]]) -> None:
