@@ -144,6 +144,30 @@ def test_a_gang_outlives_a_job_that_takes_ever_more(limited):
     gang.wait()
 
 
+SPARE = """
+import os, signal, time
+import numpy as np
+import drumline as dl
+from drumline.system import linux
+
+def fit(gang):
+    if not (fork := os.fork()):
+        linux.become_spare()
+        held = []
+        while len(held) < 150:
+            held.append(np.ones(10 * 2**17))
+            time.sleep(0.01)
+        time.sleep(999)
+    assert os.waitpid(fork, 0)[1] == signal.SIGKILL
+
+dl.train(fit, workers=1, max_restarts=0)
+"""
+
+
+def test_a_members_forks_go_before_it_does(limited):
+    limited.run(SPARE)
+
+
 def test_a_task_has_the_memory_that_an_earlier_jobs_objects_took(tmp_path):
     with contextlib.closing(Hosts(tmp_path, nodes=1, slots=1, memory="500MB")) as hosts:
         hosts._size += ("--memory-limit=1200MB",)

@@ -1,7 +1,9 @@
 """Ends a batch task before the kernel would have to choose a process. See journal/memory-watch.md."""
 
 import asyncio
+import contextlib
 import os
+import signal
 import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -76,6 +78,9 @@ class MemoryWatch:
             if (running := workers()) and self.spare_bytes < self.margin_bytes:
                 # The exact measure walks the page tables, which is too slow for the loop.
                 self.spare_bytes, uses = await asyncio.to_thread(self._measure_exactly, running)
+                if self.spare_bytes < self.margin_bytes and _end_spares(running):
+                    await asyncio.sleep(SHORTEST_PAUSE_S)
+                    continue
                 if victim := choose_victim(uses, self.spare_bytes, self.margin_bytes):
                     running[victim.lease].kill_for(self._overuse(victim, uses))
                     await asyncio.wait([running[victim.lease].ended], timeout=LONGEST_PAUSE_S)
@@ -108,6 +113,16 @@ class MemoryWatch:
             return spare_bytes
         used_bytes = self._arena.touched_bytes() + _bytes_under(os.getpid(), bytes_of)
         return min(spare_bytes, self._own_limit_bytes - used_bytes)
+
+
+def _end_spares(running: dict[Lease, Process]) -> bool:
+    """Members' forks, which only save time. Returns whether any still held memory."""
+    members = [each.pid for lease, each in running.items() if lease.kind == "gang"]
+    spares = [pid for pid in linux.descendants(members) if linux.is_spare(pid) and linux.anonymous_bytes(pid)]
+    for pid in spares:
+        with contextlib.suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
+    return bool(spares)
 
 
 def _bytes_under(pid: int, bytes_of: Callable[[int], int]) -> int:

@@ -105,6 +105,12 @@ def kill_when_closed(end: int, pid: int) -> None:
     fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
+def replace_descriptors(by: int, but: set[int]) -> None:
+    """A fork must not use its parent's sockets, or move its place in a file. The numbers stay taken."""
+    for fd in set(map(int, os.listdir("/proc/self/fd"))) - but - {by}:
+        os.dup2(by, fd, inheritable=False)
+
+
 def spare_when_closed(end: int) -> None:
     """Undoes `kill_when_closed`."""
     fcntl.fcntl(end, fcntl.F_SETFL, 0)
@@ -189,6 +195,18 @@ def volunteer_for_oom_kill(score: int) -> None:
     """Have the kernel kill this process, which can be retried, before the node or the machine's others."""
     with contextlib.suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(str(score))
+
+
+def become_spare() -> None:
+    """Nothing is lost with this process, so the node and the kernel end it first when memory is short."""
+    name_process("spare")
+    volunteer_for_oom_kill(1000)
+
+
+def is_spare(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/comm").read_bytes() == b"dl-spare\n"
+    return False
 
 
 def oom_kills() -> int:

@@ -77,8 +77,9 @@ _ESCAPES = {
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY, _RETURN = 0x20, 0x15, 0x45, 0x06
 _SUBTRACT, _JUMP_IF_AT_LEAST = 0x14, 0x35
 _NUMBER_AT, _MACHINE_AT, _ADDRESS_AT, _ARGUMENTS_AT = 0, 4, 8, 16
-_ALLOW, _ASK = 0x7FFF0000, 0x7FC00000
+_ALLOW, _ASK, _TRAP = 0x7FFF0000, 0x7FC00000, 0x00030000
 _SET_MODE_FILTER, _FILTER_FLAGS = 1, 0b11101  # TSYNC, SPEC_ALLOW, NEW_LISTENER and TSYNC_ESRCH.
+_FLAGS_WITHOUT_LISTENER = 0b10101
 _RECEIVE, _SEND, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _QUESTION, _ANSWER = struct.Struct("QI4xi4xQ6Q"), struct.Struct("QqiI")
 _PR_SET_NO_NEW_PRIVS, _PR_SET_PTRACER = 38, 0x59616D61
@@ -161,6 +162,24 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None], link: 
     return listener
 
 
+def allow_only(
+    calls: Mapping[str, tuple[int, int]], only_with: Mapping[str, tuple[int, tuple[int, ...]]]
+) -> None:
+    """For good, any other call raises SIGSYS instead. `calls` has the numbers on x86-64 and on Arm.
+
+    One in `only_with` also needs the argument at that position to have one of those values.
+    """
+    trap, allow, code = (_RETURN, 0, 0, _TRAP), (_RETURN, 0, 0, _ALLOW), _Rules()
+    for name, numbers in calls.items():
+        verdict = [allow]
+        if name in only_with:
+            position, values = only_with[name]
+            tests = (rule for each in values for rule in ((_JUMP_IF_EQUAL, 0, 1, each), allow))
+            verdict = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * position), *tests, trap]
+        code += [(_JUMP_IF_EQUAL, 0, len(verdict), numbers[os.uname().machine != "x86_64"]), *verdict]
+    _load(code, _TRAP, _FLAGS_WITHOUT_LISTENER)
+
+
 def _machine() -> tuple[int, int, dict[str, int]]:
     if (name := os.uname().machine) not in _MACHINES:
         raise OSError(f"the system calls of {name} are not known")
@@ -172,15 +191,15 @@ def call(name: str, *arguments: object) -> None:
         raise OSError(ctypes.get_errno(), name)
 
 
-def _load(rules: _Rules) -> int:
+def _load(rules: _Rules, otherwise: int = _ALLOW, flags: int = _FILTER_FLAGS) -> int:
     """The rules begin with the call's number loaded. Returns the listener."""
-    (machine, seccomp, _), allow = _machine(), (_RETURN, 0, 0, _ALLOW)
-    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), allow, (_LOAD, 0, 0, _NUMBER_AT)]
-    code += [*rules, allow]
+    (machine, seccomp, _), end = _machine(), (_RETURN, 0, 0, otherwise)
+    code = [(_LOAD, 0, 0, _MACHINE_AT), (_JUMP_IF_EQUAL, 1, 0, machine), end, (_LOAD, 0, 0, _NUMBER_AT)]
+    code += [*rules, end]
     packed = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in code))
     program = struct.pack("HP", len(code), ctypes.addressof(packed))
     _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    listener: int = _libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, _FILTER_FLAGS)), program)
+    listener: int = _libc.syscall(*map(ctypes.c_long, (seccomp, _SET_MODE_FILTER, flags)), program)
     if listener < 0:
         raise OSError(f"seccomp: {os.strerror(ctypes.get_errno())}")
     return listener

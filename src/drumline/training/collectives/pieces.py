@@ -115,6 +115,9 @@ class PieceTable:
         # A slow member may have filled its shelf since, and have counted on this one.
         yield from self._pieces(shelf, form, piece_rows, state)
 
+    def rows_on(self, shelf: Shelf, count: int, form: Form) -> Rows:
+        return self._shelved(self._member, shelf, count, form)
+
     def helpers_states(self, shelf: Shelf, count: int, spin_s: float) -> set[int]:
         """Those of all members that can have taken one of this member's pieces."""
         if _atomics.add(self._memory, self._line(self._member, shelf) + _TAKEN, 0) < count:

@@ -84,6 +84,11 @@ class RelayExchange:
         self.begin_at(self.call + 1)
         return note, result
 
+    def overhear(self, call: int, spin_s: float) -> tuple[bytes, Bytes]:
+        """A call's stamp and result, for a fork. The relay does not wait for it, so they may be a later's."""
+        note, result = self._board.await_result(call, spin_s)
+        return note.stamp, result.copy()
+
     def mismatch(self, own: bytes, theirs: bytes) -> Error:
         return mismatch(self._rank, own, self._team[self._member - 1], theirs)
 

@@ -64,6 +64,10 @@ class Listeners:
         self.function_returns = hearing("function_returns")
         self.choose()
 
+    def clear(self) -> None:
+        """From now on nobody hears anything."""
+        vars(self).update(vars(Listeners([])))
+
     def choose(self) -> None:
         """Call when a listener may have begun to follow steps."""
         hearing = partial(_methods, [each for each in self._all if each.follows_steps])

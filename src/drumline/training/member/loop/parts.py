@@ -1,5 +1,7 @@
 """Builds a member's parts, and says in which order they hear of the loop's events."""
 
+from functools import partial
+
 from drumline.runtime.context import current_worker
 from drumline.training.checkpoints.format import Position
 from drumline.training.collectives.group import CollectiveGroup
@@ -7,6 +9,7 @@ from drumline.training.member.determinism.arithmetic import arithmetic
 from drumline.training.member.determinism.one_model import OneModel
 from drumline.training.member.determinism.summaries import Summariser
 from drumline.training.member.driver_link import DriverLink
+from drumline.training.member.lockstep.following import Follower
 from drumline.training.member.loop.calls import Calls
 from drumline.training.member.loop.ending import Ending
 from drumline.training.member.loop.events import Listeners
@@ -53,6 +56,7 @@ class Parts:
         self.tables = tables = Tables(launch, group, state, calls, rows, pieces, states)
         self.way_back = WayBack(launch, link, group, state, tracker, snapshots, tables, replicating)
         self.ending = Ending(state, snapshots)
+        pieces.lockstep.on_fork = partial(Follower, self)
         self.listeners = Listeners(
             [
                 self.ending,  # It captures the state before the others let go of the loop.

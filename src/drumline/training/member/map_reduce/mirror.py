@@ -45,7 +45,7 @@ class Mirror:
 
     def __init__(self, fn: Any, most_bytes: int) -> None:
         libraries.refuse_newer_releases()
-        self._most_bytes = most_bytes
+        self._fn, self._most_bytes = fn, most_bytes
         self._known: dict[int, Any] = {id(each): each for each in (self, MethodType, CellType)}
         self._functions: set[tuple[int, int]] = set()  # The code and globals whose variables are followed.
         self._holders: list[_Holder] = []
@@ -96,14 +96,18 @@ class Mirror:
     def is_right(self, fn: Any) -> bool:
         return self._describe(fn) == (self._guess, [])
 
-    def _describe(self, fn: Any) -> tuple[bytes, list[Span]]:
-        """The difference from the fork, and the memory of the new arrays."""
+    def _check_unchanged(self) -> list[tuple[Any, Any]]:
+        """Of all that cannot be sent. Returns the tensors that have other data."""
         is_same = self._memory_now() == self._memory and _are_same(self._fixed_now(), self._kept)
         if not is_same or self._mark() != self._marked:
             raise UnmirroredError(
                 "a set, a cache, a hook, or a library's object or setting that keeps changing"
             )
-        moved = [(each, each.data) for each, _, layout in self._tensors if memory.layout_of(each) != layout]
+        return [(each, each.data) for each, _, layout in self._tensors if memory.layout_of(each) != layout]
+
+    def _describe(self, fn: Any) -> tuple[bytes, list[Span]]:
+        """The difference from the fork, and the memory of the new arrays."""
+        moved = self._check_unchanged()
         pickler = _Pickler(changes := io.BytesIO(), self)
         try:
             pickler.dump((fn, changed := dict(self._changes()), moved))

@@ -65,10 +65,9 @@ class PieceLoop:
     def keeps_own(self) -> bool:
         return self._unshared_calls > 0
 
-    def compute(self, work: Work) -> None:
-        """Compute pieces while there are any."""
-        for _ in self._complete_batches(work):
-            pass
+    def compute(self, work: Work) -> bool:
+        """Compute pieces while there are any. Returns whether one was the last of its batch."""
+        return bool(list(self._complete_batches(work)))
 
     def compute_and_offer(self, work: Work, relay: RelayExchange, position: bytes) -> None:
         """Whoever ends a batch offers its sum, so the node need not wait for that rank."""

@@ -17,6 +17,7 @@ from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import SHELVES, Form, Shelf, cut
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.member.carried.baseline import is_same
+from drumline.training.member.lockstep.leading import UNSHARED, Band, Lockstep
 from drumline.training.member.map_reduce.constants import code_of, constants_of
 from drumline.training.member.map_reduce.helping import Helping
 from drumline.training.member.map_reduce.one_thread import one_thread
@@ -36,6 +37,7 @@ class _Shelved(NamedTuple):
     form: Form
     rows: int
     is_for_helpers: bool  # It stays so if the slots change, since other members may have begun on the rest.
+    band: Band | None = None  # If they are on its shelf, and not on the node's.
 
 
 class MapReduce:
@@ -56,7 +58,8 @@ class MapReduce:
         self.expects_batch = False  # Whether the last step's batch was given to it.
         self._group, self._seed = group, str(spec.seed).encode()
         self._loop = PieceLoop(group)
-        self._helping = Helping(group, self._loop)
+        self._helping, self.lockstep = Helping(group, self._loop), Lockstep(group, self._loop)
+        self.follow: Callable[[Work], Array]  # Only in a fork.
         # This step's epoch and index, its batch and that batch's columns, until the batch is used.
         self._batch: tuple[tuple[int, int], Rows, Rows] | None = None
         self._shelved: dict[int, _Shelved] = {}  # By key.
@@ -80,6 +83,7 @@ class MapReduce:
         """Between two calls. The other ranks need not know."""
         if (slots := self._within_bounds(slots)) != self.slots:
             self.slots = slots
+            self.lockstep.end("its slots changed")
             self._helping.end()
 
     def take_slot_counts(self) -> tuple[int, int]:
@@ -97,15 +101,17 @@ class MapReduce:
             self.expects_batch = False
             self._shelved.pop(_shelf_of(*self._batch[0]).key, None)
         self._batch = (epoch, index), batch, dict(batch)
-        if self.expects_batch and (shelf := _shelf_of(epoch, index)).key not in self._shelved:
-            self._shelve(shelf, batch)
+        if self.expects_batch and _shelf_of(epoch, index).key not in self._shelved:
+            self._shelve((epoch, index), batch)
 
     def on_next_batch(self, epoch: int, index: int, batch: Rows) -> None:
         """Flags go with the rows, so a member that has any shelves them only when it is there itself."""
         shelf = _shelf_of(epoch, index)
+        if (band := self.lockstep.band) and band.called < band.shelved:  # Forks get one batch at a time.
+            return
         if self.expects_batch and not (self._batch or self._group.flags or shelf.key in self._shelved):
             with contextlib.suppress(ValueError):  # It is raised when that batch is due.
-                self._shelve(shelf, batch)
+                self._shelve((epoch, index), batch)
 
     @property
     def counts(self) -> bytes:
@@ -137,8 +143,17 @@ class MapReduce:
         self._place = place
         self.purity.cure()
         batch, loop.tensors = _as_arrays(batch)
-        shelf, shelved = self._shelf_for(batch)
-        digest, form, rows, is_for_helpers = shelved
+        given, lockstep = self._batch, self.lockstep
+        shelf, (digest, form, rows, is_for_helpers, band) = self._shelf_for(batch)
+        if lockstep.band is not band:
+            lockstep.end("a call has other rows than the loader's")
+        may_fork = (
+            self.slots > 1
+            and not lockstep.band
+            and lockstep.is_due(found.calls, found.epoch != place[1])
+            and is_for_helpers
+            and digest is not None
+        )
         count, length = cut(rows, piece_rows)
         self._useful_slots = max(self._useful_slots, count)
         calls, scratch = found.calls, None
@@ -154,16 +169,23 @@ class MapReduce:
                 self._helping.rehearse(name, fn, found, batch, length)
             self.purity.compare_constants(_constants(fn, found, piece_rows))
         found.calls += 1
-        constants = _constants(fn, found, piece_rows)
-        terms = xxh32_intdigest(repr((constants, shelf.number, loop.tensors)).encode())
         if is_due or name not in self._reaches:
             self._reaches[name] = Reach(found.overwritten)
-        key = self._seed + repr((place, self._calls_in_place)).encode()
-        work = Work(fn, Task(key, shelf, form, piece_rows, terms), self._reaches[name], found.result_bytes)
+        task = self._task_for(fn, found, shelf, form, piece_rows, place)
+        work, position = Work(fn, task, self._reaches[name], found.result_bytes), b""
+        if may_fork and given:
+            if lockstep.start(work, found, given[0], batch, rows, self.slots):
+                return self.follow(work)
+            # Forks need the next batch on their own shelf.
+            self._shelved = {key: each for key, each in self._shelved.items() if not each.is_for_helpers}
         relay = group.exchange if isinstance(group.exchange, RelayExchange) else None
         with self._one_thread():
+            if lockstep.band:
+                position = lockstep.compute(work, found, batch, rows)
+            if band and not position:
+                loop.table.put(shelf, batch, rows, form, group.flags, is_kept=True)
             if has_helpers := is_for_helpers and self.slots > 1:
-                position = self._helping.compute(name, work, found, batch, rows, self.slots)
+                position = position or self._helping.compute(name, work, found, batch, rows, self.slots)
             elif relay:
                 loop.compute_and_offer(work, relay, position := group.begin_call())
             else:
@@ -172,14 +194,31 @@ class MapReduce:
             found.inputs.note_call(self.purity.roots(fn), found.result_bytes)
             if not has_helpers:
                 loop.check_help(work, batch, rows)
-        result = loop.collect(relay, position, terms) if relay else loop.add_directly(work.task, count)
+        result = loop.collect(relay, position, task.terms) if relay else loop.add_directly(task, count)
         found.result_bytes = result.nbytes
         if self.is_compared:
             with loop.seeds, self._one_thread():
                 loop.try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
+        if self.slots > 1 and not lockstep.band:
+            lockstep.note_call_end()
         return result
+
+    def as_fork(self, fn: Function, batch: Rows, piece_rows: int, place: Place) -> Array:
+        """The same call in a fork, which checks nothing."""
+        found = self.findings[_name_of(code_of(fn)) + getattr(fn, "drumline_mode", "")]
+        shelf, self._calls_in_place = _shelf_of(place[1], self._group.batch), 0
+        return self.follow(
+            Work(fn, self._task_for(fn, found, shelf, _form_of(batch), piece_rows, place), UNSHARED, 0)
+        )
+
+    def _task_for(
+        self, fn: Function, found: Findings, shelf: Shelf, form: Form, piece_rows: int, place: Place
+    ) -> Task:
+        constants = _constants(fn, found, piece_rows)
+        terms = xxh32_intdigest(repr((constants, shelf.number, self._loop.tensors)).encode())
+        return Task(self._seed + repr((place, self._calls_in_place)).encode(), shelf, form, piece_rows, terms)
 
     def _shelf_for(self, batch: Rows) -> tuple[Shelf, _Shelved]:
         given = self._batch
@@ -189,11 +228,17 @@ class MapReduce:
             return shelf, self._put(shelf, batch, None)
         shelf, self._batch, self.expects_batch = _shelf_of(*given[0]), None, True
         if shelf.key not in self._shelved:
-            self._shelve(shelf, batch)
+            self._shelve(given[0], batch)
         return shelf, self._shelved.pop(shelf.key)
 
-    def _shelve(self, shelf: Shelf, batch: Rows) -> None:
-        self._shelved[shelf.key] = self._put(shelf, batch, _digest_of)
+    def _shelve(self, index: tuple[int, int], batch: Rows) -> None:
+        shelf, lockstep = _shelf_of(*index), self.lockstep
+        if lockstep.band and lockstep.shelve(
+            index, batch, rows := _length_of(batch), form := _form_of(batch)
+        ):
+            self._shelved[shelf.key] = _Shelved(_digest_of(batch), form, rows, True, lockstep.band)
+        else:
+            self._shelved[shelf.key] = self._put(shelf, batch, _digest_of)
 
     def _put(self, shelf: Shelf, batch: Rows, digest_of: Callable[[Rows], int] | None) -> _Shelved:
         count, form, is_for_helpers = _length_of(batch), _form_of(batch), self.slots > 1

@@ -1,0 +1,1 @@
+"""A member's further slots as forks that go on with its loop. See journal/lockstep.md."""

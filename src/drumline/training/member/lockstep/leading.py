@@ -1,0 +1,161 @@
+"""A member's side of lockstep: when it forks, and the calls that it shares with its forks."""
+
+import contextlib
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from time import monotonic, thread_time
+
+from drumline.training.collectives.group import CollectiveGroup
+from drumline.training.collectives.pieces import MOST_PIECES, Form, cut
+from drumline.training.collectives.relay.exchange import RelayExchange
+from drumline.training.member.lockstep.desk import shelf_of
+from drumline.training.member.lockstep.fingerprint import Fingerprint
+from drumline.training.member.lockstep.forks import Forks, Seat
+from drumline.training.member.map_reduce.helping import LONG_BATCH_ROWS
+from drumline.training.member.map_reduce.memory import UnmirroredError
+from drumline.training.member.map_reduce.one_thread import one_thread
+from drumline.training.member.map_reduce.piece_loop import PieceLoop, Work
+from drumline.training.member.map_reduce.purity import Findings, Rows
+from drumline.training.member.map_reduce.reach import MOST_BYTES, MOST_RESULTS, Reach
+
+# A start holds up the whole gang, so all ranks have the same calls for it: one in this many.
+# That doubles each time the forks have not paid for their start.
+START_EVERY, FIRST_START = 256, 8  # A loop's first steps import modules and make state.
+PAYING_TURNS, PAYING_STARTS = 128, 20  # They have, after so many turns and so many times their start's time.
+UNSHARED = Reach(())  # No other member takes these pieces.
+MOST_LOOP_S = 0.005  # Between two calls. Repeating more in each slot would cost more than a message does.
+
+
+@dataclass
+class Band:
+    """One start's forks, and what they were made for."""
+
+    forks: Forks
+    fingerprint: Fingerprint
+    form: Form
+    scratch: frozenset[str]
+    pays_at: float = math.inf
+    shelved: int = 0  # The last turn that has its rows.
+    called: int = 0  # The last whose pieces are all done. No fork can touch a cell but in the next.
+
+    def shelve(self, place: tuple[int, int], batch: Rows, rows: int) -> None:
+        self.shelved += 1
+        self.forks.table.put(shelf_of(self.shelved), batch, rows, self.form, 0, is_kept=True)
+        self.forks.desk.announce(self.shelved, *place, rows)
+
+    def state_for(self, work: Work, tensors: list[str]) -> int:
+        key, _, _, piece_rows, terms = work.task
+        return self.fingerprint.digest(work.fn, repr((key, piece_rows, terms, tensors)).encode())
+
+
+class Lockstep:
+    """It trusts no fork. A piece counts only if its fork had the member's state, and else helpers go on."""
+
+    def __init__(self, group: CollectiveGroup, loop: PieceLoop) -> None:
+        self.band: Band | None = None
+        self.on_fork: Callable[[Band, Seat], object]  # It parts a fork's loop from the member's.
+        self.starts = self.turns = 0
+        self.obstacle = ""  # Why they last had to end.
+        self._group, self.loop, self._failures = group, loop, 0
+        self._call_ended_s, self._least_loop_s = -math.inf, math.inf  # In processor time.
+        self._forever = contextlib.ExitStack()
+
+    def shelve(self, place: tuple[int, int], batch: Rows, rows: int, form: Form) -> bool:
+        """The loader's next batch, by its epoch and index. Returns False if there are no forks to take it."""
+        if not (band := self.band):
+            return False
+        if band.shelved != band.called or form != band.form:
+            self.end("the loop passed over a batch, or its columns changed")
+        elif not band.forks.are_alive():
+            self.end("a fork has ended")
+        elif not band.forks.desk.has_room_for(band.shelved + 1):
+            self.end("a fork is too far behind")
+        else:
+            band.shelve(place, batch, rows)
+        return bool(self.band)
+
+    def is_due(self, calls: int, begins_epoch: bool) -> bool:
+        """Ask as each call without forks begins. `calls` are the function's earlier ones."""
+        if not isinstance(self._group.exchange, RelayExchange):
+            return False
+        calls -= FIRST_START
+        self._least_loop_s = min(self._least_loop_s, thread_time() - self._call_ended_s)
+        if calls < 0 or (calls % (START_EVERY << self._failures) and (self._failures or not begins_epoch)):
+            return False
+        loop_s, self._least_loop_s = self._least_loop_s, math.inf
+        return loop_s < MOST_LOOP_S
+
+    def note_call_end(self) -> None:
+        self._call_ended_s = thread_time()
+
+    def start(
+        self, work: Work, found: Findings, place: tuple[int, int], batch: Rows, rows: int, slots: int
+    ) -> bool:
+        """Returns True in a fork."""
+        began, count = monotonic(), min(slots, MOST_PIECES, cut(rows, work.task.piece_rows)[0]) - 1
+        if count < 1:
+            return False
+        self._group.waiting.expect_helpers(min(slots, MOST_PIECES))
+        most_bytes, scratch = MOST_BYTES + MOST_RESULTS * found.result_bytes, frozenset(found.overwritten)
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(one_thread())
+            try:
+                fingerprint = Fingerprint(work.fn, most_bytes, scratch)
+                band = self.band = Band(Forks(self._group, count), fingerprint, work.task.form, scratch)
+                band.shelve(place, batch, rows)
+                with self.loop.seeds:  # Python seeds its generator anew in a child.
+                    seat = band.forks.start()
+            except (UnmirroredError, OSError) as error:
+                self.obstacle, self._failures = str(error), self._failures + (not self.band)
+                self.end(self.obstacle)
+                return False
+            if seat:
+                self._forever = stack.pop_all()  # A fork can start no thread.
+                self.on_fork(band, seat)
+                return True
+        self.starts += 1
+        band.pays_at = began + PAYING_STARTS * (monotonic() - began)
+        return False
+
+    def compute(self, work: Work, found: Findings, batch: Rows, rows: int) -> bytes:
+        """All pieces of the batch that was shelved here, and the offer. Returns the call's position.
+
+        If that is empty, the forks have ended and nothing was offered.
+        """
+        group, loop, band, relay = self._group, self.loop, self.band, self._group.exchange
+        assert band and isinstance(relay, RelayExchange)
+        began, desk, turn, own_table = monotonic(), band.forks.desk, band.shelved, loop.table
+        count, length = cut(rows, work.task.piece_rows)
+        work = Work(work.fn, work.task._replace(shelf=shelf_of(turn)), UNSHARED, 0)
+        try:
+            if band.scratch != found.overwritten:
+                raise UnmirroredError("other scratch space")
+            desk.open(turn, relay.call)
+            state, loop.table = band.state_for(work, loop.tensors), band.forks.table
+            if rows >= LONG_BATCH_ROWS:
+                group.meanwhile()
+            if not (loop.compute(work) or band.forks.await_last_piece(began)):
+                raise UnmirroredError("a fork has ended")
+            if not desk.all_have(turn, state):
+                raise UnmirroredError("a fork has another state")
+            loop.offer_own(relay, position := group.begin_call(), count)
+        except UnmirroredError as error:
+            self.end(str(error))
+            return b""
+        except BaseException:
+            self.end("the function failed")
+            raise
+        finally:
+            loop.table = own_table
+        band.called, self.turns = turn, self.turns + 1
+        if not work.own_pieces:  # It may keep something for later calls, which must be of this step.
+            with loop.seeds:
+                loop.try_out(work.fn, {name: column[:length].copy() for name, column in batch.items()})
+        return position
+
+    def end(self, obstacle: str) -> None:
+        if band := self.band:
+            has_paid = band.called >= PAYING_TURNS and monotonic() >= band.pays_at
+            self.band, self.obstacle, self._failures = None, obstacle, 0 if has_paid else self._failures + 1
+            band.forks.end()
