@@ -19,4 +19,4 @@ Three additions keep sound programs running:
 
 **Programs that must change.** Those in which two places with the tracked name come apart in the loop, even with equal values.
 
-**What is left.** A helper may track an object that its caller replaces before any loop begins. Nothing then leads to it, as with a constant that is tracked only for export. That is refused if the caller's variable has the tracked name, and cannot be seen otherwise.
+**What is left.** A helper may track an object that its caller replaces before any loop begins. Nothing then leads to it, as with a constant that is tracked only for export. That is refused if the caller's variable has the tracked name, or [if the helper returned it](bugs/a-helpers-tracked-object-was-left-behind.md).

@@ -37,21 +37,6 @@ def test_other_workers_are_not_refused_for_the_last_loss():
     assert train(lambda gang: fit(gang, 2), "loss", 1, resume=True, changed=["workers"]) == [18]
 
 
-@known("nothing leads to the tracked object when the loop begins")
-def test_a_name_follows_an_object_that_its_caller_replaces_under_another_name():
-    def made(gang):
-        gang.track(w=(w := np.zeros(1)))
-        return w
-
-    def fit(gang):
-        weights = made(gang) + 1
-        for _ in gang.epochs(2):
-            weights += 1
-
-    train(fit, "replaced", 1)
-    assert dl.load_checkpoint("replaced").state == {"w": [3]}
-
-
 @known("a dataset counts as a handle", raises=pytest.fail.Exception)
 def test_another_dataset_of_set_up_is_an_edit():
     def fit(gang, epochs, make):

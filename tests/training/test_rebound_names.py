@@ -326,9 +326,32 @@ def replaced_without_a_loop(gang):
     w = w + 1
 
 
+def replaced_under_another_name(gang):
+    weights = tracked_zeros(gang) + 1
+    for _ in gang.epochs(2):
+        weights += 1
+
+
+def replaced_as_one_of_several_results(gang):
+    def build():
+        gang.track(model=(made := {"w": np.zeros(2)}))
+        return made, len(made)
+
+    weights, _ = build()
+    weights = gang.broadcast({key: each + 1 for key, each in weights.items()})
+    for _ in gang.epochs(2):
+        weights["w"] += 1
+
+
+def read_beside_a_helpers_result(gang):
+    gang.track(w=(w := np.zeros(1)))
+    return trained(gang, 2, int, w) - w
+
+
 @pytest.mark.parametrize(
     "fit",
     [
+        *(replaced_under_another_name, replaced_as_one_of_several_results, read_beside_a_helpers_result),
         *(in_a_dict_made_for_track, in_a_dict_that_is_not_used_again, made_a_series),
         *(replaced_before_the_loop, replaced_without_a_loop, behind_a_namesake_that_is_not_used_again),
         given_to_a_helper_whose_result_goes_elsewhere,
@@ -337,3 +360,49 @@ def replaced_without_a_loop(gang):
 def test_a_name_that_would_stay_behind_is_refused(fit):
     with pytest.raises(dl.GangFailedError, match=r"not clear which object to save: tracked '(w|model)'"):
         dl.train(fit, dl.range(10), workers=1)
+
+
+def tracked_ones(gang):
+    gang.track(best=(ones := np.ones(1)))
+    return ones
+
+
+def a_constant_whose_result_is_dropped(gang, epochs, fault):
+    tracked_ones(gang)
+    return trained(gang, epochs, fault, np.zeros(1))
+
+
+def a_constant_that_has_been_applied(gang, epochs, fault):
+    return trained(gang, epochs, fault, np.zeros(5) - tracked_ones(gang))
+
+
+def a_constant_that_is_not_returned(gang, epochs, fault):
+    def centred(x):
+        gang.track(best=(mean := np.ones(1)))
+        return x - mean, mean.sum()
+
+    return trained(gang, epochs, fault, centred(np.zeros(1))[0])
+
+
+def trained_through_a_view(gang, epochs, fault):
+    flat = tracked_ones(gang)[:]
+    flat -= 1
+    for gain in steps(gang, epochs, fault):
+        flat += gain
+
+
+def copied_back_from_a_helper(gang, epochs, fault):
+    gang.track(best=(best := np.zeros(1)))
+    best[:] = trained(gang, epochs, fault, best)
+
+
+@pytest.mark.parametrize("way", ["plain", "restart"])
+@pytest.mark.parametrize(
+    "loop",
+    [
+        *(a_constant_whose_result_is_dropped, a_constant_that_has_been_applied, trained_through_a_view),
+        *(a_constant_that_is_not_returned, copied_back_from_a_helper),
+    ],
+)
+def test_one_that_only_looks_left_behind_is_saved(loop, way):
+    test_it_keeps_its_last_object(loop, way)
