@@ -78,7 +78,6 @@ def test_plain_ddp_counts_a_short_batch_by_its_rows(connected):
 
 
 def fit_line(gang, callback, **options):
-    """Its second epoch begins better than the first, and is worse on the whole."""
     import lightning
     import torch
 
@@ -88,32 +87,12 @@ def fit_line(gang, callback, **options):
             self.linear = torch.nn.Linear(4, 4)
 
         def training_step(self, _):
-            self.log(
-                "score", [1.0, 1, 1, 0, 9, 9][self.global_step], on_step=False, on_epoch=True, batch_size=1
-            )
             return self.linear(torch.ones(4)).sum()
 
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters(), 0.1)
 
     dl.lightning.Trainer(gang, 2, callbacks=[callback], **options).fit(Line())
-
-
-@open_bug("the code below the loop has replaced the file for a part of an epoch")
-def test_a_resume_keeps_lightnings_best_file(connected, tmp_path):
-    def fit(gang, steps):
-        import torch
-        from lightning.pytorch.callbacks import ModelCheckpoint
-
-        best = ModelCheckpoint(tmp_path, "best", monitor="score")
-        fit_line(gang, best, max_steps=steps, enable_checkpointing=True)
-        return [torch.load(each, weights_only=False)["global_step"] for each in tmp_path.glob("*.ckpt")]
-
-    train = partial(
-        dl.train, data=dl.range(6), workers=1, name="best", unchecked=[tmp_path], changed=["options"]
-    )
-    train(partial(fit, steps=4))
-    assert train(partial(fit, steps=6), resume=True).values == [[3]]
 
 
 @open_bug("the callback keeps its layers by their ids", dl.ResumeError)

@@ -98,6 +98,34 @@ def test_lightnings_files_of_lost_steps_do_not_push_later_ones_to_other_names(tm
     assert (tmp_path / "all.ckpt").read_text() == "an earlier night's"
 
 
+@pytest.mark.parametrize(("filename", "is_killed"), [("best", False), ("best", True), ("{epoch}", True)])
+def test_a_resume_within_an_epoch_keeps_lightnings_best_file(tmp_path, filename, is_killed):
+    def fit(gang, steps):
+        from lightning.pytorch.callbacks import ModelCheckpoint
+
+        from drumline.lightning import Trainer
+
+        def at_step(_):
+            if is_killed and (gang.generation, gang.step) == (0, 5):
+                os._exit(1)
+            # The second epoch begins better than the first, and is worse on the whole.
+            model.log("score", [1.0, 1, 1, 0, 9, 9][gang.step], on_step=False, on_epoch=True, batch_size=1)
+            return 0
+
+        best, model = ModelCheckpoint(tmp_path, filename, monitor="score"), line(at_step=at_step)
+        Trainer(gang, 1, max_steps=steps, callbacks=[best], enable_checkpointing=True).fit(model)
+        return best.best_model_path
+
+    def best_step(steps, **options):
+        name = f"best {filename.strip('{}')} {is_killed}"
+        path = dl.train(lambda gang: fit(gang, steps), rows, workers=2, name=name, **options).values[0]
+        return torch.load(path, weights_only=False)["global_step"]
+
+    torch = pytest.importorskip("torch")
+    rows = dl.range(6).select(x=pl.col("id") / 6, y=pl.col("id") / 3).cast(pl.Float32)
+    assert (best_step(4), best_step(6, resume=True)) == (4, 3)
+
+
 def test_a_wrapper_that_the_loop_made_keeps_its_hook():
     def fit(gang, epochs):
         import torch

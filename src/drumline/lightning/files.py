@@ -18,7 +18,7 @@ from drumline.runtime.tasks import places
 @cache
 def reuse_names_of_lost_steps() -> None:
     kind: Any = ModelCheckpoint
-    exists, remove = kind.file_exists, kind._remove_checkpoint
+    exists, remove, save = kind.file_exists, kind._remove_checkpoint, kind._save_checkpoint
 
     def is_taken(callback: Any, path: Any, trainer: Any) -> bool:
         if not isinstance(loop := trainer.fit_loop, FitLoop):
@@ -35,6 +35,7 @@ def reuse_names_of_lost_steps() -> None:
         return False
 
     def remove_with_marks(callback: Any, trainer: Any, path: str) -> None:
+        _set_aside(path, trainer)
         remove(callback, trainer, path)
         if isinstance(loop := trainer.fit_loop, FitLoop) and path in loop.files:
             loop.files.remove(path)
@@ -42,7 +43,16 @@ def reuse_names_of_lost_steps() -> None:
                 with contextlib.suppress(FileNotFoundError):
                     callback._fs.rm_file(mark)
 
-    kind.file_exists, kind._remove_checkpoint = is_taken, remove_with_marks
+    def save_anew(callback: Any, trainer: Any, path: str) -> None:
+        _set_aside(str(path), trainer)
+        save(callback, trainer, path)
+
+    kind.file_exists, kind._remove_checkpoint, kind._save_checkpoint = is_taken, remove_with_marks, save_anew
+
+
+def _set_aside(path: str, trainer: Any) -> None:
+    if isinstance(loop := trainer.fit_loop, FitLoop):
+        loop.spared.set_aside(path)
 
 
 def _marks_of(path: Any, trainer: Any) -> list[str]:

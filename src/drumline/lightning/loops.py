@@ -17,6 +17,7 @@ from lightning.pytorch.trainer.states import RunningStage, TrainerFn
 from drumline.lightning.logs import join_epoch, logging_batch, numbers_in
 from drumline.lightning.other_modules import refuse_unclear, watch_for_others
 from drumline.lightning.settings import Settings
+from drumline.lightning.spared_files import SparedFiles
 from drumline.training.member.handle import Gang
 from drumline.training.member.loop.epoch import Batch
 from drumline.training.member.set_up.edits import Terms, place_of
@@ -53,6 +54,7 @@ class FitLoop(_FitLoop):
         self._gang, self._batch_size = gang, batch_size
         self._has_other_module = False  # In this process.
         self._trial_results: set[tuple[int, Any]] = set()
+        self.spared = SparedFiles(gang)
         self.loader = _EpochLength(gang, batch_size)
 
     def run(self) -> None:
@@ -96,7 +98,8 @@ class FitLoop(_FitLoop):
             steps.expect_epochs(epoch.index + 1 if self._end.limits else max(self._epochs(), epoch.index + 2))
         steps.end_if_unchanged()
         if self.epoch_progress.current.processed < self.epoch_progress.current.started:
-            self._end_epoch()
+            with self.spared.sparing(*self._files_at_end()):
+                self._end_epoch()
         self.on_run_end()
         del by_role, carried  # A variable is saved only while some later line uses it.
 
@@ -204,11 +207,17 @@ class FitLoop(_FitLoop):
                 self.trainer.lightning_module.load_state_dict(self._end.weights, strict=False)
                 self._end.limits = self._end.weights = None
 
+    def _files_at_end(self) -> tuple[list[str], int]:
+        return getattr(self._end, "files", []), self.epoch_loop.global_step
+
     def _train_on(self, batch: Batch) -> bool:
         """Returns False if Lightning has ended the epoch early."""
         loop = self.epoch_loop
         self._settings.apply()
+        had_ended = self._end.limits
         self._go_on_from_end()
+        if had_ended and not self._end.limits:  # Not above the batch loop, whose changes of files are undone.
+            self.spared.bring_back(*self._files_at_end())
         if loop.done:
             self._gang.adapter.tracker.gradient_weights.take_back_batch()  # A longer run gets it again.
             return False
