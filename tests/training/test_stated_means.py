@@ -163,3 +163,16 @@ def test_it_is_refused_where_ddp_counts_the_ranks_equally():
 
     with pytest.raises(dl.TaskError, match="weigh_by_rows"):
         train(fit)
+
+
+def test_the_check_of_plain_ddp_needs_no_exchange_of_its_own():
+    def fit(gang):
+        dl.torch.init_process_group(gang)
+        model, sums = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1)), []
+        gang.all_reduce = lambda *given, add=gang.all_reduce, **out: sums.append(1) or add(*given, **out)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(4):
+                model(torch.ones(4, 1)).mean().backward()
+        return len(sums), model.module.weight.grad.item()
+
+    assert dl.train(fit, dl.range(24), workers=2).values == [(3, 3)] * 2

@@ -37,7 +37,8 @@ class _Piece(threading.local):
 
 
 piece = _Piece()
-_pass = SimpleNamespace(has_summed=False, is_checked=False, counts_on_rows=False)  # Of this backward pass.
+# Of this backward pass.
+_pass = SimpleNamespace(has_summed=False, is_checked=False, counts_on_rows=False, is_plain=False, checks=None)
 
 
 @_disable_dynamo
@@ -265,6 +266,18 @@ def note_sum() -> None:
     _pass.has_summed = True
 
 
+def note_wrapper(is_plain: bool) -> None:
+    """Say whether the `DistributedDataParallel` that is at work has no hook."""
+    _pass.is_plain = is_plain
+
+
+def bits_for_sum(gang: Gang) -> np.ndarray:
+    """What a sum of such a wrapper should add up in place too, which spares the pass an exchange."""
+    if _pass.checks is None or _pass.is_checked or not _pass.is_plain:
+        return NO_BITS
+    return cast(np.ndarray, _pass.checks.enter_context(counting_equally(gang)))
+
+
 @contextlib.contextmanager
 def counting_equally(gang: Gang) -> Iterator[np.ndarray]:
     """As `refusing_other_means`, for DDP without `weigh_by_rows`. Before format 8 that had no check."""
@@ -272,13 +285,13 @@ def counting_equally(gang: Gang) -> Iterator[np.ndarray]:
     if gang.adapter.tracker.began_in < 8 or not _is_checked(gang):
         yield NO_BITS
         return
+    with refusing_other_means(gang) as bits:
+        yield bits
     if _pass.counts_on_rows and not weights.is_loss_weighted:
         raise ValueError(
             "mean_by needs each rank to count by its rows, and DDP counts them equally. Call "
             "model.register_comm_hook(gang, drumline.torch.weigh_by_rows), or multiply by gang.batch_weight"
         )
-    with refusing_other_means(gang) as bits:
-        yield bits
     weights.end_window(gang.adapter.has_training_batch)
 
 
@@ -295,7 +308,12 @@ def _reading_first(backward: Callable[..., None]) -> Callable[..., None]:
             if (rows := gang.adapter.batch_rows) or (rows is None and gang.adapter.tracker.began_in >= 8):
                 _read(gang, rows, tensors)
         _pass.has_summed = _pass.is_checked = _pass.counts_on_rows = False
-        backward(tensors, *arguments, **options)
+        try:
+            with contextlib.ExitStack() as checks:
+                _pass.checks = checks if gangs else None
+                backward(tensors, *arguments, **options)
+        finally:
+            _pass.checks = None
         for gang in gangs if _pass.has_summed and not _pass.is_checked else ():
             with counting_equally(gang) as bits:
                 if len(bits):

@@ -11,7 +11,7 @@ from torch import Tensor
 
 from drumline.errors import ResumeError
 from drumline.runtime.libraries.on_import import on_import
-from drumline.torch.losses import note_sum
+from drumline.torch.losses import NO_BITS, bits_for_sum, note_sum
 from drumline.torch.means import OVERLAP_FROM_BYTES, Term, weighted_means
 from drumline.torch.reducers import known_broadcasts, watch_new_wrappers
 from drumline.training.member.handle import Gang, Op, Pending
@@ -121,7 +121,13 @@ class GangProcessGroup(dist.ProcessGroup):
             return work.complete()
 
         if array.nbytes < OVERLAP_FROM_BYTES or (opts and not opts.asyncOp):
-            self._gang.all_reduce(array, _GANG_OPS[kind], array)
+            has_room = kind == _Kind.SUM and array.dtype.kind == "f" and array.nbytes < OVERLAP_FROM_BYTES
+            if len(bits := bits_for_sum(self._gang) if has_room else NO_BITS):
+                sums = np.concatenate([array.reshape(-1), bits])
+                self._gang.all_reduce(sums, out=sums)
+                array[...], bits[:] = sums[: array.size].reshape(array.shape), sums[array.size :]
+            else:
+                self._gang.all_reduce(array, _GANG_OPS[kind], array)
             return deliver()
         work.pending = self._gang.all_reduce_async(array, _GANG_OPS[kind], array, deliver)
         if torch._C._current_graph_task_id() != -1:

@@ -14,6 +14,7 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 from drumline.torch.gradients import never_held, weigh_by_rows, weigh_equally, wrappers
+from drumline.torch.losses import note_wrapper
 from drumline.torch.weights import refuse_nan
 from drumline.training.member.handle import Gang
 
@@ -65,6 +66,7 @@ def _is_weighed_by_rows(ddp: DistributedDataParallel) -> bool:
 
 
 def _before_forward(ddp: DistributedDataParallel, _: object) -> None:
+    note_wrapper(is_plain=not ddp._comm_hooks)
     gang = getattr(ddp.process_group, "_gang", None)
     if gang and gang.adapter.batch_rows == 0 and torch.is_grad_enabled() and not _is_weighed_by_rows(ddp):
         for parameter in (each for each in ddp.parameters() if each.requires_grad):
