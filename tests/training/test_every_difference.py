@@ -29,6 +29,19 @@ def test_a_variable_is_restored_for_a_query_that_has_yet_to_run():
     assert train(fit, "query") == 1
 
 
+def test_so_is_one_whose_name_a_query_completes():
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(20):
+                crash_once_saved(gang, "completed", 4)
+                if gang.step == 1:
+                    table_0, cut_x = pl.select(x=pl.int_range(5)), 2  # noqa: F841
+        table = pl.sql(f"select x from table_{gang.rank}", eager=True).to_pandas()
+        return len(table.query(f"x > @cut_{table.columns[0]}"))
+
+    assert dl.train(fit, dl.range(120), workers=1, name="completed", checkpoint_every=4).values == [2]
+
+
 def test_a_restart_allows_a_query_to_put_together_a_name():
     def fit(gang):
         total, table_1 = 0, pl.select(x=1)  # noqa: F841

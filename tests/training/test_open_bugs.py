@@ -92,7 +92,7 @@ def test_a_restart_keeps_its_own_temporary_folder(tmp_path):
     assert train(fit, "folder", 1, unchecked=[tmp_path]) == [True]
 
 
-@known("only tables and numbers that a text spells are saved", raises=dl.TaskError)
+@known("only tables and numbers whose names a text begins are saved", raises=dl.TaskError)
 def test_a_query_may_put_together_the_name_of_a_variable_that_the_loop_assigns():
     def fit(gang):
         for epoch in gang.epochs(1):
@@ -100,7 +100,7 @@ def test_a_query_may_put_together_the_name_of_a_variable_that_the_loop_assigns()
                 crash_once_saved(gang, "together", 4)
                 if gang.step == 1:
                     table_0 = pl.select(step=gang.step)  # noqa: F841
-        return pl.sql(f"select step from table_{gang.rank}", eager=True).item()
+        return pl.sql("select step from " + "_".join(["table", str(gang.rank)]), eager=True).item()
 
     assert train(fit, "together", 1) == [1]
 

@@ -26,6 +26,7 @@ from drumline.training.member.set_up.first_values import value_of
 from drumline.training.member.set_up.record import KEPT_BYTES, Node, Record, listed_per_process, notes_of
 
 Scope = FrameType | dict[str, Any]
+_OPEN_NAME = re.compile(r"(?:@|(?i:\b(?:from|join))\s+)(\w+)(?=$|[{%])")  # In a query of pandas, or SQL.
 
 
 class Unnamed:
@@ -38,6 +39,7 @@ class Unnamed:
         found = [each for each in _unrecorded(carrier, now) if not is_among(each[1], own)]
         self._places = {name: (scope, value) for scope, name, value in found}
         self.notes = notes_of({name: value for _, name, value in found}, now, carrier.spelt)
+        carrier.spelt |= _completions(self._texts, self._frames)
         self._first = {name: Node(*each) for name, each in first.get("variables", {}).items()}
         for name in self.notes.keys() & self._first.keys():
             if not (self.notes[name].inner and self._first[name].inner):
@@ -121,3 +123,9 @@ def _texts(now: Record, frames: list[FrameType]) -> set[str]:
     found += [one for outer in code for each in nested_code(outer) for one in each.co_consts]
     found += [one for each in found if type(each) is tuple for one in each]
     return {each for each in found if type(each) is str and len(each) <= KEPT_BYTES}
+
+
+def _completions(texts: set[str], frames: list[FrameType]) -> set[str]:
+    """The variables whose names a text begins and leaves open, as `f"@cut_{column}"` does."""
+    stems = tuple({stem for text in texts for stem in _OPEN_NAME.findall(text)})
+    return {name for frame in frames for name in frame.f_code.co_varnames if name.startswith(stems)}
