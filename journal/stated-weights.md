@@ -61,7 +61,7 @@ Reading the graph takes 16 µs in a loop by itself. The models have the bits tha
 
 ## What is left
 
-A divisor that is not read counts by rows, with no refusal: one in compiled code, `shared_backward` or `autograd.grad`, or in a factor such as weights that were scaled beforehand. Nor is a mask's compared between ranks with other rows, or anything under DDP without the hook, whose sum has no room for the bits.
+A divisor that is not read counts by rows, with no refusal: one in compiled code, `shared_backward` or `autograd.grad`, or in a factor such as weights that were scaled beforehand. Nor is a mask's compared between ranks with other rows.
 Nor is one that shows only before `drumline.torch` is imported, or over 1,024 batches before the averaging.
 
 A sum of several batches' losses is taken for one batch's if another loss had a backward pass in the step before, so an uneven batch in it is refused. A loss divided by a rank's own running count of rows is refused after the first uneven batch, and does depend on `workers`.
@@ -69,3 +69,16 @@ A sum of several batches' losses is taken for one batch's if another loss had a 
 Only a statement for every loss would close those. It would refuse every PyTorch program that 0.7.0's manual shows, though nearly all are means by rows. A default of rows is no statement, and is what we have.
 
 An independent check (a model) trained 38 ordinary losses on two ranks. Two were refused although they are means by rows: both add up each row's own quotient in a Python loop, as for sequences of several lengths. In a graph, that looks like several heads with a mask each, so they must state `gang.batch_rows`.
+
+## Plain DDP still counts ranks equally
+
+Without `weigh_by_rows`, DDP counts an epoch's short batches like full ones. Four ways to end that were weighed, by reasoning and not by building them:
+
+| Option | Why not |
+|---|---|
+| Give every plain wrapper the hook | A loss that is a sum, or that the loop scales by its own share of the rows, is right with equal counts. Those would become wrong in the same steps, with no error. The hook also rounds differently |
+| Use the hook where the graph shows a mean by rows | The graph would decide again. `loss.mean() * own_share` shows such a mean too |
+| Refuse the first uneven batch of such a mean | It ends nearly every plain DDP program after its first epoch, for an error in one or two steps of each |
+| Make the batches even | That drops or repeats rows |
+
+The check of divisors no longer costs plain DDP an exchange. The first bucket of under 1 MB carries its bits, and they are compared after the pass. Nine forms of DDP on three ranks kept 0.8.0's bits, with and without a killed member. The gain was counted in calls, one sum in a step for two, and not timed.

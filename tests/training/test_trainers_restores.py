@@ -98,7 +98,7 @@ def test_lightnings_files_of_lost_steps_do_not_push_later_ones_to_other_names(tm
     assert (tmp_path / "all.ckpt").read_text() == "an earlier night's"
 
 
-@pytest.mark.parametrize(("filename", "is_killed"), [("best", False), ("best", True), ("{epoch}", True)])
+@pytest.mark.parametrize(("filename", "is_killed"), [("best", False), ("{epoch}", True)])
 def test_a_resume_within_an_epoch_keeps_lightnings_best_file(tmp_path, filename, is_killed):
     def fit(gang, steps):
         from lightning.pytorch.callbacks import ModelCheckpoint

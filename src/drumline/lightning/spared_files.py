@@ -5,8 +5,8 @@ import os
 from collections.abc import Iterable, Iterator
 from posixpath import split
 
-from fsspec.core import url_to_fs
-from fsspec.implementations.local import LocalFileSystem
+from fsspec.core import url_to_fs  # type: ignore[import-untyped]
+from fsspec.implementations.local import LocalFileSystem  # type: ignore[import-untyped]
 
 from drumline.training.member.handle import Gang
 
