@@ -5,8 +5,7 @@ import os
 from collections.abc import Iterable, Iterator
 from posixpath import split
 
-from fsspec.core import url_to_fs  # type: ignore[import-untyped]
-from fsspec.implementations.local import LocalFileSystem  # type: ignore[import-untyped]
+from lightning.fabric.utilities.cloud_io import get_filesystem
 
 from drumline.training.member.handle import Gang
 
@@ -27,12 +26,12 @@ class SparedFiles:
 
     def set_aside(self, path: str) -> None:
         """Call before the file is replaced or removed. An earlier start may have done both."""
-        if (hidden := self._hidden.pop(path, None)) and not url_to_fs(hidden)[0].exists(hidden):
+        if (hidden := self._hidden.pop(path, None)) and not get_filesystem(hidden).exists(hidden):
             _rename(path, hidden)
 
     def bring_back(self, paths: Iterable[str], step: int) -> None:
         for path, hidden in self._hidden_names(paths, step).items():
-            if url_to_fs(hidden)[0].exists(hidden):
+            if get_filesystem(hidden).exists(hidden):
                 _rename(hidden, path)
 
     def _hidden_names(self, paths: Iterable[str], step: int) -> dict[str, str]:
@@ -42,7 +41,8 @@ class SparedFiles:
 
 
 def _rename(source: str, target: str) -> None:
-    (files, source), (_, target) = url_to_fs(source), url_to_fs(target)
+    files = get_filesystem(source)
+    # A local `mv` would try to read a missing file, which the watch on the loop's files refuses.
+    move = os.replace if "local" in files.protocol else files.mv
     with contextlib.suppress(FileNotFoundError):  # It lies on another machine, or lost steps have moved it.
-        # A local `mv` would try to read a missing file, which the watch on the loop's files refuses.
-        (os.replace if isinstance(files, LocalFileSystem) else files.mv)(source, target)
+        move(files._strip_protocol(source), files._strip_protocol(target))
