@@ -49,11 +49,11 @@ def test_another_dataset_of_set_up_is_an_edit():
         train(partial(fit, epochs=2, make=lambda: dl.range(2)), "dataset", 1, resume=True)
 
 
-@known("a frame has no note of its codes", raises=pytest.fail.Exception)
-def test_a_warm_start_refuses_other_codes_in_a_frame():
+@known("a coded column is known only while it has all its rows", raises=pytest.fail.Exception)
+def test_a_warm_start_refuses_other_codes_in_a_part_of_a_frame():
     def night(cities, **options):
         frame = pl.DataFrame({"city": cities})
-        rows = dl.from_polars(dl.Vocabulary.fit(dl.from_polars(frame), "city").transform(frame))
+        rows = dl.from_polars(dl.Vocabulary.fit(dl.from_polars(frame), "city").transform(frame)[1:])
         dl.train(lambda gang: gang.track(w=np.zeros(3)), rows, workers=1, name="coded", **options)
 
     night(["Oslo", "Oslo", "Bergen"])

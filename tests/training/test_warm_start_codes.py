@@ -188,3 +188,17 @@ def test_a_vocabulary_that_turns_up_after_training_began_is_refused():
     assert uses.add("resumed", FIRST.state_dict()["json"])
     with pytest.raises(dl.PlanError, match="after training had begun"):
         uses.add("new", REFITTED.state_dict()["json"])
+
+
+def test_the_codes_of_a_frame_are_compared_too(connected):
+    def night(cities, extends=None, **options):
+        frame = pl.DataFrame({"city": cities})
+        vocabulary = dl.Vocabulary.fit(dl.from_polars(frame), "city", extends=extends)
+        rows = dl.from_polars(vocabulary.transform(frame).with_columns(minutes=1))
+        dl.train(lambda gang: gang.track(w=np.zeros(9)), rows, workers=1, name="coded frame", **options)
+        return vocabulary
+
+    first = night(["Oslo", "Oslo", "Bergen"])
+    with pytest.raises(dl.ResumeError, match="codes"):
+        night(["Oslo", "Bergen", "Bergen"], init_from="coded frame")
+    night(["Oslo", "Bergen", "Bergen", "Molde"], first, init_from="coded frame")

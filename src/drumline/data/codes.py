@@ -20,9 +20,11 @@ from drumline.data.logical.optimizer import Wanted, needs_of
 from drumline.data.logical.pinning import reads_of
 from drumline.data.logical.plan import Concat, Plan, Scan, walk
 from drumline.data.logical.recode import Recode
+from drumline.data.sources.memory import FrameSource
 from drumline.data.used_vocabularies import Uses as Uses
 from drumline.data.vocabulary_state import values_in
 from drumline.errors import PlanError
+from drumline.runtime.context import in_worker
 from drumline.storage.artifact_client import digest_of
 
 Code = tuple[int, str]  # The last code, and a digest of the values up to it.
@@ -34,6 +36,8 @@ AGAIN = "'"  # Is added to a column's name for other columns that were coded und
 KIND = "vocabulary"  # Begins the JSON that a `Vocabulary` and its `state_dict` hold.
 
 _extended: dict[Code, Code] = {}  # What this process has fitted with `extends`.
+# The tables with which this program has coded frames, by the column's name and a digest of its codes.
+_of_frames: dict[str, dict[str, pl.DataFrame]] = {}
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -117,6 +121,16 @@ def note_extension(values: pl.Series, kept: int) -> None:
     if 0 < kept < len(values):
         table = _table_of(values)
         _extended[_code(table, len(values))] = _code(table, kept)
+
+
+def note_coded(column: pl.Series, table: pl.DataFrame) -> None:
+    """A frame can hold no note, so `from_polars` knows such a column by its name and its numbers."""
+    if not in_worker():
+        _of_frames.setdefault(column.name, {})[_digest_of_codes(column)] = table
+
+
+def _digest_of_codes(column: pl.Series) -> str:
+    return FrameSource(column.to_frame(), "").pin().hex()
 
 
 class _Search:
@@ -204,6 +218,10 @@ def _tables_in(node: Plan) -> list[tuple[str, pl.DataFrame]]:
     """The columns that the node may code, each with the codes. A function counts by what it refers to."""
     if isinstance(node, Recode):
         return [(node.column, node.table)]
+    if isinstance(node, Scan) and isinstance(node.source, FrameSource):
+        coded = (each for each in node.source.columns() if each.name in _of_frames)
+        tables = ((each.name, _of_frames[each.name].get(_digest_of_codes(each))) for each in coded)
+        return [(name, table) for name, table in tables if table is not None]
     return _tables_of(_states_in(node))
 
 
@@ -226,7 +244,7 @@ def _notes_of(
 ) -> dict[str, _Note]:
     """For the codes that begin in this node. A function may put them in any column."""
     notes = [
-        (name, _Note(frozenset([tuple(_line_from(_code(table, last)))]), isinstance(node, Recode)))
+        (name, _Note(frozenset([tuple(_line_from(_code(table, last)))]), isinstance(node, Recode | Scan)))
         for name, table in tables
         if type(last := table["code"].max()) is int
     ]

@@ -9,7 +9,7 @@ from typing import Any, ClassVar, Self, TypeVar
 import polars as pl
 
 from drumline.data.code_index import CodeIndex, index_of, indexed_codes
-from drumline.data.codes import KIND, note_extension
+from drumline.data.codes import KIND, note_coded, note_extension
 from drumline.data.dataset import Dataset, check_count, check_dataset
 from drumline.data.logical.recode import Recode, codes, recoded
 from drumline.data.used_vocabularies import note_use
@@ -227,6 +227,7 @@ class Vocabulary(_Encoder):
                 rows = recoded(name, coder, rows)
             else:
                 rows = recoded(name, coder, rows.lazy()).collect(engine="in-memory")
+                note_coded(rows[name], table)
         return rows
 
 

@@ -31,6 +31,9 @@ class FrameSource:
         del reader._frame
         return reader
 
+    def columns(self) -> list[pl.Series]:
+        return self._frame.get_columns()
+
     def pin(self) -> bytes:
         if self._pinned is None:
             digest = xxhash.xxh3_128()
