@@ -57,7 +57,11 @@ def test_lost_copies_an_urgent_job_a_drain_and_a_rebuilt_cluster_break_no_promis
 
 def test_the_judge_catches_copies_that_are_not_compared_and_a_piece_that_is_left_out(begin):
     uncompared = "training/collectives/relay/team_end.py", "bool(one and other and one != other)", "False"
-    left_out = "training/collectives/pieces.py", "in range(1, count) for", "in range(1, count)[-1:] for"
+    left_out = (
+        "training/member/map_reduce/piece_loop.py",
+        "note, result, is",
+        "note, result * (number != 1), is",
+    )
     # Two hubs may each take another copy's number. If they noticed, there would be no result to judge.
     unnoticed = "training/collectives/relay/hub.py", "if header.sum_digest and ", "if False and "
     audit = begin(uncompared, unnoticed, left_out, steps=600)

@@ -129,6 +129,18 @@ def test_a_node_computes_a_late_members_pieces_and_the_gang_gets_the_sum(connect
     assert sum(dl.train(fit, dl.range(1800), workers=6, step_timeout=20, max_restarts=0).values) >= 1
 
 
+def test_a_new_dict_on_one_rank_is_refused_while_others_compute_its_shelved_batch(route):
+    def fit(gang):
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(10):
+                gang.barrier()  # Every batch has been shelved.
+                given = dict(batch) if (gang.step, gang.rank) == (5, 1) else batch
+                gang.map_reduce(lambda piece: np.array([len(piece["id"])]), given, 2)
+
+    with pytest.raises(dl.GangFailedError, match="all a dict of their own"):
+        dl.train(fit, dl.range(600), workers=6, max_restarts=0)
+
+
 class Model:
     def __init__(self):
         self.sums, self.seen, self.worst, self.loss = np.zeros(2), 0, 0.0, 0.0

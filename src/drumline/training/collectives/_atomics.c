@@ -42,6 +42,17 @@ static PyObject *add(PyObject *module, PyObject *args) {
     return word ? PyLong_FromLongLong(sum) : NULL;
 }
 
+static PyObject *raise_to(PyObject *module, PyObject *args) {
+    Py_buffer memory;
+    Py_ssize_t offset;
+    long long value;
+    if (!PyArg_ParseTuple(args, "w*nL", &memory, &offset, &value)) return NULL;
+    int64_t *word = word_at(&memory, offset), seen = word ? __atomic_load_n(word, ORDER) : value;
+    while (seen < value && !__atomic_compare_exchange_n(word, &seen, value, 0, ORDER, ORDER)) {}
+    PyBuffer_Release(&memory);
+    return word ? PyBool_FromLong(seen < value) : NULL;
+}
+
 static PyObject *store(PyObject *module, PyObject *args) {
     Py_buffer memory;
     Py_ssize_t offset;
@@ -74,7 +85,8 @@ static PyObject *wait_until(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"add", add, METH_VARARGS}, {"store", store, METH_VARARGS}, {"wait_until", wait_until, METH_VARARGS}, {NULL}};
+    {"add", add, METH_VARARGS}, {"raise_to", raise_to, METH_VARARGS},
+    {"store", store, METH_VARARGS}, {"wait_until", wait_until, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_atomics", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__atomics(void) { return PyModule_Create(&definition); }

@@ -5,6 +5,9 @@ from typing import Any
 def add(memory: Any, offset: int, amount: int, /) -> int:
     """Returns the new value. Adding 0 reads it."""
 
+def raise_to(memory: Any, offset: int, value: int, /) -> bool:
+    """Store the value if it is greater, and say whether it was."""
+
 def store(memory: Any, offset: int, value: int, wakes: bool = False, /) -> None:
     """With `wakes`, those that sleep in `wait_until` look again."""
 

@@ -18,6 +18,7 @@ SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used 
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
 _LINE = 128
 _OFFERED, _DELIVERED, _LINES_AT = 0, _LINE, 2 * _LINE
+_STATE = 8  # In a member's line: twice the calls that it has offered in, and one more while it offers.
 _NOTE = struct.Struct(f"<qqBBB{STAMP_BYTES}s")
 
 
@@ -68,11 +69,21 @@ class Board:
     def begin_at(self, member: int, call: int) -> None:
         _atomics.store(self._memory, _LINES_AT + member * _LINE, call)
 
+    def claim(self, member: int, call: int) -> bool:
+        """True once in a call. Whoever gets that fills the member's slot, and calls `offer`."""
+        return _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * call + 1)
+
+    def offer_state(self, member: int, call: int) -> tuple[bool, bool]:
+        """Whether the offer has been claimed, and whether it has been made."""
+        state = _atomics.add(self._memory, _LINES_AT + member * _LINE + _STATE, 0)
+        return state > 2 * call, state > 2 * call + 1
+
     def offer(self, member: int, note: Note) -> None:
         """The slot has been filled."""
         _NOTE.pack_into(self._memory, self._notes_at + member * _LINE, *note)
         if _atomics.add(self._memory, _OFFERED, 1) % self.members == 0:
             os.eventfd_write(self.bell, 1)
+        _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * note.call + 2)
 
     def await_result(self, call: int, spin_s: float) -> tuple[Note, Bytes]:
         """Call `begin_at` with the next call once it has been copied."""

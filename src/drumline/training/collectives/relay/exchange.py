@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from drumline.errors import Error
+from drumline.rpc.frames import ConnectionLostError
 from drumline.training.collectives.connect import Listener, dial_peer, receive_descriptors
 from drumline.training.collectives.exchange import ADD_WORDS, Array, Combiner
 from drumline.training.collectives.link import Link
@@ -26,6 +27,7 @@ class RelayExchange:
         dial_peer(link, address, listener, generation)
         memory, bell, self.pieces_fd = receive_descriptors(link, 3)
         self._board = Board(len(team), memory, bell)
+        self.fds = self._board.fds  # A fork needs them to offer.
         self.begin_at(0)
 
     def begin_at(self, call: int) -> None:
@@ -46,8 +48,7 @@ class RelayExchange:
         given, out, agreed = source.view(np.uint8), target.view(np.uint8), 0
         for start in range(0, len(given) or 1, SEGMENT_BYTES):
             segment = given[start : start + SEGMENT_BYTES]
-            self.slot_of(self._member, len(segment))[:] = segment
-            self.offer(self._member, stamp, flags & ~agreed, combiner, len(segment))
+            self.offer(self._member, stamp, flags & ~agreed, combiner, segment.data)
             if meanwhile:
                 meanwhile()
             note, result = self._board.await_result(self.call, spin_s)
@@ -69,12 +70,18 @@ class RelayExchange:
     ) -> int:
         return self.reduce(stamp, flags, ADD_WORDS, words, words, spin_s, meanwhile)
 
-    def slot_of(self, member: int, size: int) -> Bytes:
-        return self._board.slots[member][:size]
+    def offer(self, member: int, stamp: bytes, flags: int, combiner: Combiner, vector: memoryview) -> None:
+        """In that member's name, unless another process has. Its stamp then tells of an unmatched call."""
+        if self._board.claim(member, self.call):
+            self._board.slots[member].data[: len(vector)] = vector
+            self._board.offer(member, Note(self.call, len(vector), *combiner, flags, stamp))
 
-    def offer(self, member: int, stamp: bytes, flags: int, combiner: Combiner, size: int) -> None:
-        """That member's slot has its vector for this call."""
-        self._board.offer(member, Note(self.call, size, *combiner, flags, stamp))
+    def has_offered(self) -> bool:
+        """Whether a fork has made this member's offer. None may still be at it."""
+        is_claimed, is_made = self._board.offer_state(self._member, self.call)
+        if is_claimed and not is_made:
+            raise ConnectionLostError(f"a process of rank {self._rank} ended while it offered a sum")
+        return is_made
 
     def collect(self, spin_s: float, meanwhile: Callable[[], None]) -> tuple[Note, Bytes]:
         """End a call in which any member may have made this one's offer."""

@@ -2,10 +2,9 @@
 
 import struct
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property, lru_cache
 from math import prod
-from time import perf_counter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,7 +12,15 @@ import numpy as np
 from drumline.errors import GangFailedError
 from drumline.training.collectives.exchange import COMBINERS, Array, Combiner
 from drumline.training.collectives.group import CollectiveGroup
-from drumline.training.collectives.pieces import MOST_RESULT_BYTES, Form, Piece, PieceTable, Shelf, cut
+from drumline.training.collectives.pieces import (
+    MOST_RESULT_BYTES,
+    Form,
+    Lot,
+    PieceTable,
+    Shelf,
+    cut,
+    note_for,
+)
 from drumline.training.collectives.relay.exchange import RelayExchange
 from drumline.training.collectives.stamp import DTYPES, SHOWN_DIMENSIONS, Call
 from drumline.training.member.map_reduce.purity import Rows
@@ -66,14 +73,14 @@ class PieceLoop:
         return self._unshared_calls > 0
 
     def compute(self, work: Work) -> bool:
-        """Compute pieces while there are any. Returns whether one was the last of its batch."""
+        """Compute pieces while there are any. Returns whether this process completed a batch's sum."""
         return bool(list(self._complete_batches(work)))
 
     def compute_and_offer(self, work: Work, relay: RelayExchange, position: bytes) -> None:
-        """Whoever ends a batch offers its sum, so the node need not wait for that rank."""
-        for last in self._complete_batches(work):
-            flags = self.table.flags_of(work.task.shelf, last.member)
-            self._offer(relay, position, last.member, last.of, flags)
+        """Whoever completes a batch's sum offers it, so the node need not wait for that rank."""
+        for lot in self._complete_batches(work):
+            flags = self.table.flags_of(work.task.shelf, lot.member)
+            self._offer(relay, position, lot.member, lot.pieces, flags)
 
     def offer_own(self, relay: RelayExchange, position: bytes, count: int) -> None:
         self._offer(relay, position, self._member, count, self._group.flags)
@@ -90,26 +97,24 @@ class PieceLoop:
         table = self.table
         table.await_own(task.shelf, count, self._group.spin_s)
         _, dtype, shape, _ = Call.unpack(table.call_of(self._member, count))
-        total = (result := np.empty(shape, dtype)).reshape(-1)
-        table.add_up(self._member, count, combiner := _combiner_of(result.dtype), total.view(np.uint8))
-        self._group.reduce(_call_for(dtype, shape, task.terms), combiner, total, total)
-        return result
+        total = np.frombuffer(table.cell_of(self._member), dtype, prod(shape)).copy()
+        self._group.reduce(_call_for(dtype, shape, task.terms), _combiner_of(total.dtype), total, total)
+        return total.reshape(shape)
 
     def check_help(self, work: Work, batch: Rows, rows: int) -> None:
         """Another member's result stands if its state equals this one's, or else if this one gets it too."""
         _, shelf, form, piece_rows, _ = work.task
-        table, spin_s, count = self.table, self._group.spin_s, cut(rows, piece_rows)[0]
+        table, spin_s, (count, length) = self.table, self._group.spin_s, cut(rows, piece_rows)
         self._unshared_calls -= 1
         states = table.helpers_states(shelf, count, spin_s) if len(work.own_pieces) < count else None
         if states and (UNKNOWN in states or states != {work.state}):
             self._unshared_calls = UNSHARED_CALLS
             table.await_own(shelf, count, spin_s)
+            columns = table.own_again(shelf, batch, rows, form)
             with self.seeds:
-                for piece, cell in table.own_again(shelf, batch, form, piece_rows):
-                    result = (
-                        b"" if piece.number in work.own_pieces else self._result_of(work, piece).tobytes()
-                    )
-                    if result != cell[: len(result)].tobytes():
+                for number in sorted(set(range(count)) - work.own_pieces):
+                    result = self._result_of(work, self._member, columns, number, length).tobytes()
+                    if result != table.cell_of(self._member, number)[: len(result)]:
                         raise GangFailedError(
                             "map_reduce's function depends on state that differs between ranks: another "
                             f"member got another result for a piece of rank {self._group.rank}. Any member "
@@ -122,29 +127,37 @@ class PieceLoop:
         _call_for(result.dtype, result.shape, 0)  # It refuses what cannot be summed.
         return result
 
-    def _complete_batches(self, work: Work) -> Iterator[Piece]:
-        """Compute pieces while there are any, and yield each that was the last of its batch."""
+    def _complete_batches(self, work: Work) -> Iterator[Lot]:
+        """Compute pieces while there are any, and yield each batch whose sum this process completes."""
         table, (_, shelf, form, piece_rows, terms) = self.table, work.task
+        dtype, shape, note = None, None, b""
         with self.seeds:
-            for piece in table.take(shelf, form, piece_rows, lambda: work.state):
-                began = perf_counter()
-                result = self._result_of(work, piece)
-                if piece.member == self._member:
-                    work.own_pieces.add(piece.number)
-                call = _call_for(result.dtype, result.shape, terms)
-                if table.finish(shelf, piece, call, result, perf_counter() - began):
-                    if piece.member != self._member:
-                        table.wake(shelf, piece)
-                    yield piece
+            for lot in table.lots(shelf, form, piece_rows, lambda: work.state):
+                member, columns, count, length, numbers, finish = lot
+                is_anothers, is_last = member != self._member, False
+                for number in numbers:
+                    result = self._result_of(work, member, columns, number, length)
+                    if result.dtype is not dtype or result.shape != shape:
+                        note = _note_for(dtype := result.dtype, shape := result.shape, terms)
+                    if not is_anothers:
+                        work.own_pieces.add(number)
+                    is_last = finish(number, count, note, result, is_anothers)  # Its owner may check it.
+                if is_last:
+                    if is_anothers:
+                        table.wake(shelf, lot)
+                    yield lot
 
     def _offer(self, relay: RelayExchange, position: bytes, member: int, count: int, flags: int) -> None:
         combiner, size = _described(call := self.table.call_of(member, count))
-        self.table.add_up(member, count, combiner, relay.slot_of(member, size))
-        relay.offer(member, position + call, flags, combiner, size)
+        relay.offer(member, position + call, flags, combiner, self.table.cell_of(member)[:size])
 
-    def _result_of(self, work: Work, piece: Piece) -> Array:
-        key = work.task.key + _PIECE.pack(self._group.team[piece.member], piece.number)
-        return self._compute(work.fn, piece.rows, key)
+    def _result_of(
+        self, work: Work, member: int, columns: Mapping[str, Array], number: int, length: int
+    ) -> Array:
+        part, rows = slice(number * length, (number + 1) * length), {}
+        for name in columns:
+            rows[name] = columns[name][part]
+        return self._compute(work.fn, rows, work.task.key + _PIECE.pack(self._group.team[member], number))
 
     def _compute(self, fn: Function, rows: Rows, key: bytes) -> Array:
         for name in self.tensors:
@@ -170,6 +183,11 @@ def _described(call: bytes) -> tuple[Combiner, int]:
     """How results are added, and their bytes."""
     _, name, shape, _ = Call.unpack(call)
     return _combiner_of(dtype := np.dtype(name)), prod(shape) * dtype.itemsize
+
+
+@lru_cache(256)
+def _note_for(dtype: Any, shape: tuple[int, ...], terms: int) -> bytes:
+    return note_for(_call_for(dtype, shape, terms))
 
 
 @lru_cache(256)
