@@ -413,9 +413,9 @@ def let_helpers_go_first(gang):
     compute = pieces._loop.compute
 
     def late(*arguments):
-        for team in pieces._helping._helpers.values() if os.getpid() == member else ():
-            await_answers(team)
-        compute(*arguments)
+        for team in pieces._helping._helpers.values():
+            await_answers(team) if os.getpid() == member else wait_for(partial(any, team._answers[0]))
+        return compute(*arguments)
 
     pieces._loop.compute = late
     return lambda: [(each._starts, each.obstacle) for each in pieces._helping._helpers.values()]
@@ -453,8 +453,10 @@ def numpy_fit(gang, trouble, name=None):
     return weights.tobytes(), starts()
 
 
+@pytest.mark.parametrize("has_relays", [False, True])
 @pytest.mark.parametrize("trouble", ["none", "killed", "stopped", "a library's state", "needs many rows"])
-def test_the_bits_are_those_of_one_slot(connected, trouble):
+def test_the_bits_are_those_of_one_slot(connected, trouble, has_relays, monkeypatch):
+    monkeypatch.setattr(generation, "spans_machines", lambda _: has_relays)
     fit = partial(numpy_fit, trouble=trouble)
     one, two = (dl.train(fit, rows(), workers=2, slots_per_worker=slots).values[0] for slots in (1, 2))
     assert one[0] == two[0]
@@ -467,6 +469,32 @@ def test_the_bits_stay_through_relays_and_a_restart(connected, monkeypatch):
     fit = partial(numpy_fit, trouble="", name="helped")
     result = dl.train(fit, rows(), workers=3, slots_per_worker=2, name="helped", checkpoint_every=5)
     assert (result.generations, result.values[0][0]) == (2, clean)
+
+
+def test_a_helper_offers_the_sum_while_its_member_is_away(connected, monkeypatch):
+    def fit(gang):
+        starts, loop, offered = let_helpers_go_first(gang), gang._parts.pieces._loop, []
+        late = loop.compute
+        loop.compute = lambda work: (late(work), offered.append(gang._group.exchange.has_offered()))[0]
+        batch = {"x": np.arange(100)}
+        return gang.map_reduce(lambda piece: piece["x"].sum(keepdims=True), batch, 10)[0], offered, starts()
+
+    monkeypatch.setattr(generation, "spans_machines", lambda _: True)
+    assert dl.train(fit, workers=1, slots_per_worker=2).values == [(4950, [True], [(1, "")])]
+
+
+@pytest.mark.parametrize(("moment", "generations"), [("claim", 1), ("offer", 2)])
+def test_a_helper_may_die_at_the_offer(connected, monkeypatch, moment, generations):
+    def fit(gang):
+        let_helpers_go_first(gang)
+        member, real = os.getpid(), getattr(board := gang._group.exchange._board, moment)
+        if gang.generation == 0:
+            setattr(board, moment, lambda *given: real(*given) if os.getpid() == member else os._exit(1))
+        return gang.map_reduce(lambda piece: piece["x"].sum(keepdims=True), {"x": np.arange(100)}, 10)[0]
+
+    monkeypatch.setattr(generation, "spans_machines", lambda _: True)
+    result = dl.train(fit, workers=1, slots_per_worker=2)
+    assert (result.values, result.generations) == ([4950], generations)
 
 
 def test_the_function_never_meets_new_rows_with_the_last_calls_state(connected):

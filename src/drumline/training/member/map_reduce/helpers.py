@@ -8,7 +8,7 @@ import os
 import select
 import signal
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from time import monotonic
 from typing import Any, NamedTuple, NoReturn
 
@@ -22,6 +22,7 @@ FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
 _LINE, _VERDICT = 128, 64
+_ANSWER = slice(8, 24)  # In the line of the member, and then of each helper.
 _UNDECIDED, _WRONG, _RIGHT = range(3)  # Of the message. None of the user's code runs on a guess.
 # Given the function and an order, it computes pieces. It gives the answer and their number.
 Work = Callable[[Any, bytes], tuple[bytes, int]]
@@ -36,13 +37,17 @@ class _Process(NamedTuple):
 class Helpers:
     """Those of one function. Nothing is lost with them, since the member can compute any piece itself."""
 
-    def __init__(self, count: int, work: Work, waiting: Waiting) -> None:
+    def __init__(self, count: int, work: Work, waiting: Waiting, fds: Collection[int] = ()) -> None:
+        """`fds` stay open in them."""
         self.obstacle = ""  # Why they last had to end.
-        self._count, self._work, self._waiting = count, work, waiting
+        self._count, self._work, self._waiting, self._fds = count, work, waiting, fds
+        self._line = 0  # This process's own.
         self._processes: list[_Process] = []
         self._owing: set[int] = set()  # The pipes on which this call's answers are still to come.
         self._mirror: Mirror | None = None
         self._bell = mmap.mmap(-1, mmap.PAGESIZE)
+        lines = (memoryview(self._bell)[_LINE * line :] for line in range(1 + count))
+        self._answers = [line[_ANSWER] for line in lines]
         self._calls = self._starts = 0
         self._began = self._next_start = 0.0
 
@@ -67,6 +72,15 @@ class Helpers:
             return False
         self._ring()
         return True
+
+    def show(self, answer: bytes) -> None:
+        """In the member or a helper, before it takes a piece. The answer has 16 bytes."""
+        self._answers[self._line][:] = answer
+
+    def show_one_answer(self) -> bool:
+        """Whether the member has shown its answer, and no helper another."""
+        members, *others = map(bytes, self._answers)
+        return any(members) and all(each == members or not any(each) for each in others)
 
     def all_answer(self, expected: bytes, pieces: float = math.inf) -> bool:
         """Waits for those that took part, or until so many pieces are answered for.
@@ -108,6 +122,8 @@ class Helpers:
         _atomics.store(self._bell, _VERDICT, verdict)
         self._calls, self._began = self._calls + 1, monotonic()
         self._owing = {each.answers for each in self._processes}
+        for line in self._answers:
+            line[:] = bytes(len(line))
         for seat in range(self._count):
             _atomics.store(self._bell, _LINE * (1 + seat), 0)
         _atomics.store(self._bell, 0, self._calls, True)
@@ -153,9 +169,10 @@ class Helpers:
         """Any exception ends it. If that was the function's own, the member meets it too."""
         try:
             seat = len(self._processes)  # It was forked before it joined that list.
+            self._line = 1 + seat
             gc.freeze()
             linux.kill_when_closed(lifeline, os.getpid())
-            _disable_descriptors(but={1, 2, answers, lifeline})
+            _disable_descriptors(but={1, 2, answers, lifeline, *self._fds})
             while True:
                 self._waiting.bind_to_own_core(1 + seat)  # Or it often wakes on the member's.
                 _atomics.wait_until(self._bell, 0, self._calls + 1, self._waiting.helpers_spin_s)

@@ -3,7 +3,7 @@
 import pickle
 import sys
 
-from xxhash import xxh3_64
+from xxhash import xxh3_128
 
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import MOST_PIECES, cut
@@ -26,12 +26,17 @@ class Helping:
     def __init__(self, group: CollectiveGroup, loop: PieceLoop) -> None:
         self._group, self._loop = group, loop
         self._helpers: dict[str, Helpers] = {}  # By function, the most recently used last.
+        self._their_relay: RelayExchange | None = None  # When they were forked.
         self._needs_whole_pieces: set[str] = set()  # The functions that raise for a few rows.
         self._calls_alone = 0  # Less those with helpers.
 
     @property
     def is_useless(self) -> bool:
         return self._calls_alone == CALLS_ALONE_UNTIL_NOTICE
+
+    @property
+    def _relay(self) -> RelayExchange | None:
+        return self._group.exchange if isinstance(self._group.exchange, RelayExchange) else None
 
     def end(self) -> None:
         """The next call starts new helpers."""
@@ -47,23 +52,29 @@ class Helping:
 
     def compute(self, name: str, work: Work, found: Findings, batch: Rows, rows: int, slots: int) -> bytes:
         """All of this member's pieces. With a relay it offers their sum, and returns the call's position."""
-        group, loop, task, position = self._group, self._loop, work.task, b""
-        relay = group.exchange if isinstance(group.exchange, RelayExchange) else None
+        group, loop, task, relay = self._group, self._loop, work.task, self._relay
         (count, length), helpers = cut(rows, task.piece_rows), self._helpers_of(name, slots)
-        probe = self._probe_of(name, batch, length)
-        order = pickle.dumps((probe, loop.tensors, task))
+        probe, position = self._probe_of(name, batch, length), group.begin_call() if relay else b""
+        offer = (relay.call, group.flags, position, count) if relay else None
+        order = pickle.dumps((name, probe, loop.tensors, task, offer))
         try:
-            is_helped = count > 1 and helpers.begin(work.fn, order, _most_sent(found))
-            answer = self._answer_to(name, work.fn, probe) if is_helped else b""
-            if is_helped and (rows >= LONG_BATCH_ROWS or not relay):
-                group.meanwhile()
-            loop.compute(work)
-            if is_void := is_helped and not helpers.all_answer(answer, count - len(work.own_pieces)):
-                loop.table.put(task.shelf, batch, rows, task.form, group.flags, is_kept=True)
-                loop.compute(work)
-            if relay:
-                loop.offer_own(relay, position := group.begin_call(), count)
-            helpers.all_answer(answer)  # One that came too late for any piece.
+            if is_helped := count > 1 and helpers.begin(work.fn, order, _most_sent(found)):
+                helpers.show(answer := self._answer_to(name, work.fn, probe))
+                if rows >= LONG_BATCH_ROWS or not relay:
+                    group.meanwhile()
+            if loop.compute(work) and relay and (not is_helped or helpers.show_one_answer()):
+                loop.offer_own(relay, position, count)
+            elif relay and is_helped:
+                group.meanwhile()  # Or it would have to wake for that first.
+            is_void = is_helped and not helpers.all_answer(answer, count - len(work.own_pieces))
+            if not (relay and relay.has_offered()):
+                if is_void:
+                    loop.table.put(task.shelf, batch, rows, task.form, group.flags, is_kept=True)
+                    loop.compute(work)
+                if relay:
+                    loop.offer_own(relay, position, count)
+            if is_helped:
+                helpers.all_answer(answer)  # One that came too late for any piece.
         except BaseException:
             helpers.end()
             raise
@@ -77,10 +88,15 @@ class Helping:
         return position
 
     def _helpers_of(self, name: str, slots: int) -> Helpers:
-        known, count = self._helpers, min(slots, MOST_PIECES) - 1
+        known, count, relay = self._helpers, min(slots, MOST_PIECES) - 1, self._relay
+        if relay is not self._their_relay:
+            self._their_relay = relay
+            self.end()
         if not known:
             self._group.waiting.expect_helpers(1 + count)
-        known[name] = known.pop(name) if name in known else Helpers(count, self._help, self._group.waiting)
+        if name not in known:
+            known[name] = Helpers(count, self._help, self._group.waiting, relay.fds if relay else ())
+        known[name] = known.pop(name)
         for each in list(known.values())[:-MOST_HELPED_FUNCTIONS]:
             each.end(f"over {MOST_HELPED_FUNCTIONS} functions take turns")
         return known[name]
@@ -94,17 +110,20 @@ class Helping:
             return self._probe(fn, probe)
         except Exception:
             self._needs_whole_pieces.add(name)
-            return b"no helper's"
+            return b"unlike helpers' "
 
     def _probe(self, fn: Function, rows: Rows) -> bytes:
         with self._loop.seeds:
-            return xxh3_64(self._loop.try_out(fn, rows).tobytes()).digest()
+            return xxh3_128(self._loop.try_out(fn, rows).tobytes()).digest()
 
     def _help(self, fn: Function, order: bytes) -> tuple[bytes, int]:
         """It runs in a helper."""
-        probe, self._loop.tensors, task = pickle.loads(order)
-        answer = self._probe(fn, {name: each.copy() for name, each in probe.items()})
-        self._loop.compute(work := Work(fn, task, Reach(()), 0))
+        name, probe, self._loop.tensors, task, offer = pickle.loads(order)
+        helpers, relay = self._helpers[name], self._relay
+        helpers.show(answer := self._probe(fn, {column: each.copy() for column, each in probe.items()}))
+        if self._loop.compute(work := Work(fn, task, Reach(()), 0)) and relay and helpers.show_one_answer():
+            relay.call, self._group.flags, position, count = offer
+            self._loop.offer_own(relay, position, count)
         return answer, len(work.own_pieces)
 
 
