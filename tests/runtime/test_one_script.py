@@ -376,8 +376,7 @@ def test_a_cache_outlasts_tasks_that_are_given_other_functions(output):
     assert output(text) == "True"
 
 
-@open_bug("a ref takes along all classes of its task")
-def test_a_ref_to_a_number_takes_no_class_along(output):
+def test_a_ref_is_refused_for_a_class_only_if_its_value_holds_that(output):
     text = """
         import threading
 
@@ -385,11 +384,18 @@ def test_a_ref_to_a_number_takes_no_class_along(output):
             lock = None
 
         number = dl.remote(lambda: Model() and 1).remote()
-        dl.get(number)
+        model, same = dl.remote(lambda: Model()).remote(), dl.remote(lambda given: bool(given))
+        dl.get([number, same.remote(model)])
         Model.lock = threading.Lock()
-        print(dl.get(dl.remote(lambda given: given).remote(number)))
+        for ref in number, model, number:
+            try:
+                print(dl.get(same.remote(ref)))
+            except dl.PicklingError as error:
+                print("Model, or something" in str(error) and "refused")
+        Model.lock = None
+        print(dl.get(same.remote(model)))
     """
-    assert output(text) == "1"
+    assert output(text).split() == ["True", "refused", "True", "True"]
 
 
 def test_an_argument_does_not_reset_what_an_actors_helper_keeps(output):
@@ -463,7 +469,6 @@ def test_what_only_a_constructor_has_changed_stops_no_result(output):
     assert output(text) == "1"
 
 
-@open_bug("the program's own class sees the program's variables")
 def test_the_program_gets_no_result_that_misses_what_its_task_has_fitted(shared_cluster):
     text = FITTING.partition("    print(")[0] % ("WORDS['bus'] = 3", MAKERS[0])
     done = shared_cluster.run(TOP + textwrap.dedent(text) + "print(dl.get(fitted).encode())", check=False)
@@ -494,7 +499,6 @@ def test_an_actor_takes_an_argument_that_names_a_graph_and_a_modules_dict(output
     assert output(text) == "3"
 
 
-@open_bug("a run's values are not vetted")
 def test_a_run_returns_no_value_that_misses_what_its_gang_has_fitted(shared_cluster):
     text = textwrap.dedent(FITTING.partition("    fitted =")[0] % "Encoder.mean = 5")
     text += "print(dl.train(lambda gang: Encoder().fit(), workers=1).values[0].encode())"
@@ -502,10 +506,38 @@ def test_a_run_returns_no_value_that_misses_what_its_gang_has_fitted(shared_clus
     assert "(None, 5)" in done.stdout or "Encoder.mean" in done.stderr
 
 
-@open_bug("Polars' pickle of the function lacks the declaration")
 def test_an_expressions_function_may_seed_a_generator_that_is_declared(output):
     output("""
         import polars as pl
         __sent__, rng = ["rng"], random.Random(0)
         dl.range(4).select(pl.col("id").map_elements(lambda x: rng.seed(x + 1) or x, pl.Int64)).collect()
     """)
+
+
+@pytest.mark.parametrize("call", ["dl.get(dl.remote(make).remote(0))", "dl.train(make, workers=1).values[0]"])
+def test_the_program_takes_results_that_miss_nothing(output, call):
+    text = f"""
+        __per_process__, MEMO, CONFIG = ["MEMO"], {{}}, {{}}
+
+        class Counted:
+            made = 0
+
+            def __init__(self):
+                self.number = Counted.made = Counted.made + 1
+
+            def get(self):
+                return MEMO.setdefault(self.number, self.number)
+
+        def make(_):
+            class Local:
+                def get(self):
+                    return CONFIG["rate"]
+
+            CONFIG["rate"] = 2
+            setattr(Counted, "marked_by_a_library", Counted().get())
+            return Local() if IS_LOCAL else Counted()
+
+        for IS_LOCAL in False, True:
+            print({call}.get())
+    """
+    assert output(text).split() == ["2", "2"]

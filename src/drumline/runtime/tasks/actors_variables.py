@@ -7,7 +7,7 @@ from types import FunctionType
 from drumline.errors import PicklingError
 from drumline.runtime.code import digests, namespace
 from drumline.runtime.code.digests import Digests
-from drumline.runtime.variables.api import code_as_sent
+from drumline.runtime.variables.unsent import code_as_sent
 
 
 class ActorsVariables:

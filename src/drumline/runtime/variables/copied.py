@@ -31,7 +31,8 @@ _DRAWN = (
 )
 _DRAWN_IN_EXPRESSION = (
     "an expression's function has drawn from the script's random generator in {name}. Every worker begins "
-    "with the same copy of that, so the numbers would repeat. Make a generator in the function, from the row"
+    "with the same copy of that, so the numbers would repeat. Make a generator in the function, from the "
+    "row. If the function seeds it for each row, list it in the script's `__sent__`"
 )
 _MAPPED = (
     "this call has written to the script's memory map in {name}, but has only a copy of its contents. Open "
@@ -160,9 +161,23 @@ def guard_expressions() -> None:
         given = state[1]["__globals__"]
         fill(function, state)
         for name, value in given.items() if function.__module__ == "__main__" else ():
-            _guard_generators(value, _DRAWN_IN_EXPRESSION.format(name=name))
+            if not is_sent(given, name):
+                _guard_generators(value, _DRAWN_IN_EXPRESSION.format(name=name))
 
     cloudpickle._function_setstate = guarding
+
+
+@wraps(_reduce_plainly := cloudpickle.Pickler._dynamic_function_reduce)
+def _reduce_with_declaration(pickler: cloudpickle.Pickler, function: FunctionType) -> Any:
+    """So that an expression's function takes `__sent__` along, if that has one of its variables."""
+    reduced, space = _reduce_plainly(pickler, function), function.__globals__
+    if type(pickler) is cloudpickle.Pickler and function.__module__ == "__main__" and SENT in space:
+        given = reduced[2][1]["__globals__"]
+        given |= {SENT: space[SENT]} if any(is_sent(space, name) for name in given) else {}
+    return reduced
+
+
+cloudpickle.Pickler._dynamic_function_reduce = _reduce_with_declaration
 
 
 @wraps(namespace.fill_plainly)
