@@ -6,6 +6,6 @@
 
 **Cause.** Nothing was synced before a clean end counted.
 
-**Fix.** The node calls `syncfs` on the working folder's disk before it reports exit code 0, and a step does so for a folder that it has entered on another disk. A failed sync counts as a lost machine. Other local disks are not synced: a `sync` of all would wait for any unrelated disk that hangs, and an audit hook misses what native code writes.
+**Fix.** The node calls `syncfs` on the working folder's disk before it reports exit code 0, and a step does so for each other disk that it has entered, or on which an audit hook has seen it write or rename a file. A failed sync counts as a lost machine. That hook misses what only native code or a child has written, but a `sync` of all disks would wait for any unrelated one that hangs.
 
 **Test.** `tests/steps/test_folders.py`.

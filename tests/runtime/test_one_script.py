@@ -541,3 +541,10 @@ def test_the_program_takes_results_that_miss_nothing(output, call):
             print({call}.get())
     """
     assert output(text).split() == ["2", "2"]
+
+
+def test_the_program_gets_no_put_that_misses_what_its_task_has_fitted(shared_cluster):
+    maker = "dl.get(dl.remote(lambda: [dl.put(Encoder().fit())]).remote())[0]"
+    text = FITTING.partition("    print(")[0] % ("WORDS['bus'] = 3", maker)
+    done = shared_cluster.run(TOP + textwrap.dedent(text) + "print(dl.get(fitted).encode())", check=False)
+    assert "(3, None)" in done.stdout or "WORDS" in done.stderr

@@ -18,6 +18,34 @@ def test_a_finished_steps_file_outlasts_a_power_cut(shared_cluster, tmp_path):
         assert night.text() == "rides-7"
 
 
+@pytest.mark.parametrize(
+    "write",
+    [
+        "Path(path).write_text('7')",
+        "subprocess.run(['sh', '-c', f'printf 7 > {path}.new']), os.replace(f'{path}.new', path)",
+        pytest.param(
+            "subprocess.run(['sh', '-c', f'printf 7 > {path}'])",
+            marks=pytest.mark.xfail(strict=True, reason="only Python's own writes show their disks"),
+        ),
+    ],
+)
+def test_so_does_one_on_another_disk(shared_cluster, tmp_path, write):
+    with contextlib.closing(Disks(tmp_path / "disks", ["other"])) as disks:
+        path = tmp_path / "disks/other/in-service.txt"
+        night = Night(shared_cluster, tmp_path / "night").write(f"""
+            import subprocess
+            from pathlib import Path
+            path = "{path}"
+
+            @dl.step
+            def promote():
+                {write}
+        """)
+        assert night.submit() == 0
+        disks.cut_power("other")
+        assert path.read_text() == "7"
+
+
 @pytest.mark.parametrize("who", ["dl.step(save)", "save(), dl.step(tally)"])
 def test_a_file_that_no_later_step_would_find_is_refused(night, who):
     night.write(f"""

@@ -26,6 +26,7 @@ from drumline.runtime.code.stored import FolderError, modules_from_elsewhere
 from drumline.runtime.context import is_submitted, last_end, program
 from drumline.runtime.replay import effects, facts
 from drumline.runtime.replay.job_log import Entry, job_log
+from drumline.runtime.tasks import own_writes
 from drumline.steps import cut_off, later
 from drumline.steps import progress as moves
 from drumline.steps.declaring import LEFT_EARLY, Stop, declared_steps
@@ -236,6 +237,7 @@ class _Process:
         results = {each: partial(self._log.body, entry) for each, entry in finished.items()}
         pins = not step.is_repeatable
         self._serve(self._log.add("begun", step=name, try_=self._try.id, pins=pins, exit_means="sequel"))
+        own_writes.listen()
         returned = call_step(name, step, results, self._script.parents[1])
         if not is_submitted():  # A fork has returned too.
             return
@@ -254,9 +256,13 @@ class _Process:
                 f"{who} has saved {', '.join(saved[:5])} in its own copy of the program's folder, where no "
                 "later step would find that. Give a path that all nodes have, or submit from such a folder"
             )
-        with contextlib.suppress(FileNotFoundError, PermissionError):
-            if os.stat(".").st_dev != self._first_disk:
-                linux.sync_disk(".")
+        synced, scratch = {self._first_disk}, self._script.parents[1].resolve()  # That goes with the job.
+        written = set(map(os.path.dirname, own_writes.paths()))
+        for folder in ".", *(each for each in written if not Path(each).is_relative_to(scratch)):
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+                if (disk := os.stat(folder).st_dev) not in synced:
+                    linux.sync_disk(folder)
+                    synced.add(disk)
 
     def _note_result(self, name: str, result: Any) -> None:
         body = store_result(result, name)
