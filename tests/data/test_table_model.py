@@ -1,6 +1,5 @@
 """Random writes, compactions and changes by hand. Each read must equal a plain model of the table."""
 
-import contextlib
 import itertools
 import os
 import random
@@ -27,7 +26,7 @@ class History:
         self.name, self.options, self.random = name, {"storage_options": options}, random.Random(seed)
         self.files, self.path = (folder := Folder(name, options)).destination, folder.path
         self.model, self.backups, self.ids, self.put_back = {}, [], itertools.count(), set()
-        self.is_changed_by_hand = False
+        self.restored = set()  # The folders whose files were put there by hand.
 
     def run(self, steps):
         changes = [self.write, self.compact, self.drop, self.back_up, self.restore, self.replace_some]
@@ -42,18 +41,18 @@ class History:
     def replace(self, folder, contents):
         kept = {each: ids for each, ids in self.model.items() if not is_within(each, folder)}
         self.model = kept | {folder + below: ids for below, ids in contents.items() if ids}
+        self.restored &= kept.keys()
 
     def rows(self, folder):
         only_ids = {"schema": {"id": pl.Int64}, "extra_columns": "ignore"}  # Some writes have no key.
         return dl.read_parquet(self.name + folder, hive_partitioning=False, **only_ids, **self.options)
 
-    def check(self, folder):
+    def check(self, folder, ending=None):
+        """Only the first try draws, since the files' random names decide whether there is another."""
+        ending = self.random.choice(["", "/**/*.parquet"]) if ending is None else ending
         wanted = sorted(itertools.chain(*self.within(folder).values()))
         try:
-            assert (
-                sorted(self.rows(folder + self.random.choice(["", "/**/*.parquet"])).collect()["id"])
-                == wanted
-            )
+            assert sorted(self.rows(folder + ending).collect()["id"]) == wanted
         except dl.InputError as error:
             if doubtful := re.match(r"s3://(\S+) .* rename it", str(error)):
                 assert doubtful[1] in self.put_back
@@ -61,22 +60,19 @@ class History:
                     doubtful[1], f"{os.path.dirname(doubtful[1])}/restored-{next(self.ids)}.parquet"
                 )
                 self.files.delete(doubtful[1])
-                return self.check(folder)
+                return self.check(folder, ending)
             if wanted or not re.search("no such file|no file matches", str(error)):
                 raise
 
     def store(self, rows, folder, **options):
-        """A change by hand looks like another job's. A refusal writes nothing, and a new read lifts it."""
+        """Files put back by hand look like another job's. A refusal writes nothing, and a read lifts it."""
         try:
             rows.write_parquet(self.name + folder, **options, **self.options)
         except dl.Error as error:
-            if not (self.is_changed_by_hand and "has changed since this job read it" in str(error)):
+            changed = re.search(rf"{re.escape(self.name)}(\S*) has changed since this job read", str(error))
+            if not (changed and changed[1] in self.restored and is_within(changed[1], folder)):
                 raise
-            state = self.random.getstate()
-            self.check(""), self.check(folder)
-            self.random.setstate(state)  # So that each seed keeps its history.
-            with contextlib.suppress(dl.InputError):  # It may be empty.
-                self.rows(folder).collect()
+            self.check("", ending="")
             rows.write_parquet(self.name + folder, **options, **self.options)
 
     def write(self):
@@ -129,7 +125,6 @@ class History:
 
     def delete(self, folder):
         print("delete", folder)
-        self.is_changed_by_hand = True
         self.files.delete_folder(self.path + folder)
         self.replace(folder, {})
 
@@ -152,6 +147,7 @@ class History:
             self.files.write(self.path + folder + name, files[name])
             self.put_back.add(self.path + folder + name)
         self.replace(folder, {"": ids})
+        self.restored.add(folder)
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
