@@ -26,7 +26,7 @@ class History:
         self.name, self.options, self.random = name, {"storage_options": options}, random.Random(seed)
         self.files, self.path = (folder := Folder(name, options)).destination, folder.path
         self.model, self.backups, self.ids, self.put_back = {}, [], itertools.count(), set()
-        self.restored = set()  # The folders whose files were put there by hand.
+        self.restored = {}  # The folders whose files were put there by hand, and where those were written.
 
     def run(self, steps):
         changes = [self.write, self.compact, self.drop, self.back_up, self.restore, self.replace_some]
@@ -41,14 +41,13 @@ class History:
     def replace(self, folder, contents):
         kept = {each: ids for each, ids in self.model.items() if not is_within(each, folder)}
         self.model = kept | {folder + below: ids for below, ids in contents.items() if ids}
-        self.restored &= kept.keys()
+        self.restored = {each: home for each, home in self.restored.items() if each in kept}
 
     def rows(self, folder):
         only_ids = {"schema": {"id": pl.Int64}, "extra_columns": "ignore"}  # Some writes have no key.
         return dl.read_parquet(self.name + folder, hive_partitioning=False, **only_ids, **self.options)
 
     def check(self, folder, ending=None):
-        """Only the first try draws, since the files' random names decide whether there is another."""
         ending = self.random.choice(["", "/**/*.parquet"]) if ending is None else ending
         wanted = sorted(itertools.chain(*self.within(folder).values()))
         try:
@@ -60,6 +59,11 @@ class History:
                     doubtful[1], f"{os.path.dirname(doubtful[1])}/restored-{next(self.ids)}.parquet"
                 )
                 self.files.delete(doubtful[1])
+                return self.check(folder)
+            if short := re.match(rf"{re.escape(self.name)}(\S*) lacks some", str(error)):
+                assert self.restored.get(short[1], short[1]) != short[1]  # It has a smaller sibling's files.
+                self.restored[short[1]] = short[1]
+                dl.drop_partitions(self.name + os.path.dirname(short[1]), "missing", **self.options)
                 return self.check(folder, ending)
             if wanted or not re.search("no such file|no file matches", str(error)):
                 raise
@@ -72,7 +76,7 @@ class History:
             changed = re.search(rf"{re.escape(self.name)}(\S*) has changed since this job read", str(error))
             if not (changed and changed[1] in self.restored and is_within(changed[1], folder)):
                 raise
-            self.check("", ending="")
+            self.check("", ending="")  # With no draw, so that each seed keeps its history.
             rows.write_parquet(self.name + folder, **options, **self.options)
 
     def write(self):
@@ -147,7 +151,7 @@ class History:
             self.files.write(self.path + folder + name, files[name])
             self.put_back.add(self.path + folder + name)
         self.replace(folder, {"": ids})
-        self.restored.add(folder)
+        self.restored[folder] = home
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))

@@ -46,14 +46,24 @@ class FakeS3:
         return {"aws_endpoint_url": self.url, "aws_region": "us-east-1"} | keys | changes
 
 
+_used_ports = set()
+
+
+def _new_server():
+    """On a port of its own. A job that has read one store's table would take the next for that one."""
+    while (server := ThreadingHTTPServer(("127.0.0.1", 0), _Handler)).server_port in _used_ports:
+        server.server_close()
+    _used_ports.add(server.server_port)
+    return server
+
+
 @contextlib.contextmanager
 def serve():
-    with ThreadingHTTPServer(("127.0.0.1", 0), _Handler) as server:
+    with _new_server() as server:
         server.s3, server.connections = FakeS3(server.server_port), []
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server.s3
         server.shutdown()
-        # Clients are cached by their endpoint, so a later server on this port would be passed by.
         for connection in server.connections:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
