@@ -73,3 +73,48 @@ A fifth of the tests of 13 mixed files took 656 s. The interpreter had 69% of th
 
 `scripts/test-core` took 204 s, with 40 to install, as a user without rights on four cores of a busy host. It leaves out the simulator's planted defects,
 and the tests of the controllers' records, most of which need etcd.
+
+## After 0.8.0: an even load
+
+`.ci/run` took 33 to 40 minutes, where 0.8.0's took 24 to 26, and in each run some test waited 60 s in vain. The first guess was that the product had become slower. It had, but only a little.
+These are seconds of CPU, of all processes, in one run of each release side by side:
+
+| | 0.8.0 | 49438fbc |
+|---|---|---|
+| Two submitted nights of the recurring example | 61.9 | 64.7 |
+| A program of 5,300 tasks, ten queries and three small runs, with its cluster: the median of three | 14.4 | 14.6 |
+| `runtime/test_tasks.py` | 39.3 | 43.8 |
+| `data/test_methods.py` | 50.5 | 51.5 |
+| `data/test_csv.py` | 69.2 | 68.2 |
+| `data/engine/test_operators.py` | 191.4 | 197.8 |
+| `data/test_expressions.py` | 134.3 | 137.9 |
+| `data/test_copies.py` | 55.3 | 61.4 |
+| `boosting/test_early_stopping.py` | 73.9 | 76.9 |
+| `training/test_training.py` | 48.0 | 50.0 |
+| `cli/test_jobs.py` | 135.8 | 136.6 |
+
+Three other things cost time. Their shares of the slow runs are not known, since nothing recorded them then.
+
+- **The host stole time from the virtual machine:** 14% of what it asked for over four hours, and about half for minutes on end.
+- New files were missing from `durations.json`, so they started last and whole.
+- One test of moves ran into its limit of 600 s.
+
+### Options for the load
+
+Twenty-four files at once had up to 200 threads waiting for 32 cores.
+
+| Option | Verdict |
+|---|---|
+| Fewer processes | It idles cores beside light files, and heavy ones can still meet |
+| Record the cores that each file uses | A file's tests differ as much as files do, and no record knows of the checks beside them or of stolen time |
+| Longer waits, or a clock that leaves out the time spent waiting for a core | That would loosen every fault test |
+| Hold processes back while many threads are runnable | Threads come in bursts, and may wait for cores that the tests do not use |
+| **Hold them back while no core is idle** | Chosen. Stolen time counts against idle time. A process asks between two tests, at most every 10 s. Half of the processes always work, so that others' load cannot stop a run |
+
+The summary now lists each wait that used over half of its time.
+
+### The week's tests
+
+A night of the recurring example starts eight processes in turn before its twentieth step. That takes 26 s on an idle host, with 0.8.0 too, and most of it is imports. No one module stands out.
+Two tests gave all eight 60 s, and failed before their first fault. They now wait for three points on the way, 60 s each, and the nodes may use 60 s of CPU in all. They used 19 to 22 s at a load of over 100.
+So a night that computes more fails as it did, while one that merely sleeps has up to three times as long.

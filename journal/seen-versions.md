@@ -42,7 +42,7 @@ with other rows, is refused if another job has changed it in between.
 ## Changes by hand
 
 The seeded model of a table, `tests/data/test_table_model.py`, deletes and restores files by hand between its writes. Those changes look like another job's, so all six seeds met the refusal.
-The model now accepts it only after a change by hand, checks that nothing was written, reads again and repeats the write. The seeds' histories are unchanged.
+The model now accepts it only for a folder whose files were put back by hand, checks that nothing was written, reads again and repeats the write. The seeds' histories are unchanged.
 
 A deleted folder is no longer refused, since a commit leaves a receipt and takes the partition's slip out, and a hand does neither. The price is that a write may bring back a folder which another library has deleted, as in 0.8.0.
 An added file is still refused: the job's own call of Polars and another job's leave the same bytes, and the write would delete those rows.
