@@ -1,5 +1,7 @@
 # The gang finds its own shape
 
+**This search has been deleted.** [One rule](leaving-slow-machines.md) replaces it.
+
 ## The problem
 
 Steps are 98% of the night, and the user guessed the gang's width while Drumline guessed its machines. On 34 uneven machines, 64 workers took 41 to 55 ms a step on 32 of them, 26 to 35 on 16 and 19 to 40 on 8.

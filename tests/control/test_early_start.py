@@ -189,6 +189,7 @@ def test_a_gang_that_restarts_to_reach_a_newcomer_gets_it(was_member):
         bench.kill(lease.node)
     bench.register(new := lease.node if was_member else "n2")
     program.call(messages.AbortGeneration(program.caller, run.id, 0, "it tries another node"))
-    placed = program.send(messages.AdmitGang(program.caller, run.id, 0, None, wish=[(new, 1, 1)]))
+    slow = [] if was_member else ["n0", "n1"]
+    placed = program.send(messages.AdmitGang(program.caller, run.id, 0, None, avoid=slow))
     bench.wait(1)
     assert (placed.result().leases[0].node == new) != was_member

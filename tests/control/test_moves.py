@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from drumline.control.runs.moves import GIVE_BACK_S
 from drumline.protocol import control_messages as messages
-from drumline.protocol.move_messages import EndReplica, IdleSlots, LeaseReplica, MoveRefusedError, Survey
+from drumline.protocol.move_messages import EndReplica, FitsWithout, IdleSlots, LeaseReplica, MoveRefusedError
 from drumline.rpc.frames import FencedError
 from tests.control.harness import Bench
 
@@ -30,6 +30,10 @@ class Copied:
         ids = [lease.id for lease in leases]
         self.program.call(EndReplica(self.program.caller, self.run.id, 0, copy, ids, "it is slow"))
 
+    def fits_without(self, count):
+        admission = messages.AdmitGang(self.program.caller, self.run.id, 0, None)
+        return self.program.call(FitsWithout(admission, sorted(self.bench.nodes)[:count]))
+
     def held(self):
         leases = [lease for node in self.bench.nodes.values() for lease in node.leases]
         return {lease for lease in leases if lease.pool == self.run.id}
@@ -38,14 +42,14 @@ class Copied:
         return self.bench.status().gangs[0]
 
 
-def test_a_gang_is_offered_its_own_slots_and_the_free_ones():
+def test_a_gang_counts_on_its_own_slots_and_the_free_ones():
     gang = Copied()
     admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None)
     own = IdleSlots(gang.program.caller, gang.run.id, [lease.node for lease in gang.first])
-    assert [offer.slots for offer in gang.program.call(Survey(admission))] == [2] * 5
+    assert [gang.fits_without(count) for count in (3, 4)] == [True, False]
     assert sum(gang.program.call(own).values()) == 2 * len(set(own.nodes)) - 4
     (other := gang.bench.program()).admit(other.open_run(6, "other")).result()
-    assert sum(offer.slots for offer in gang.program.call(Survey(admission))) == 4
+    assert gang.fits_without(0) and not gang.program.call(FitsWithout(admission, own.nodes[:1]))
     assert not any(gang.program.call(own).values())
 
 
@@ -55,8 +59,7 @@ def test_a_new_leader_answers_a_gang_whose_nodes_took_its_slots_back_meanwhile()
         node.leases = [replace(lease, slots=0) for lease in node.leases]
     gang.bench.restart_controller()
     gang.program.reconnect()
-    admission = messages.AdmitGang(gang.program.caller, gang.run.id, 0, None)
-    assert [offer.slots for offer in gang.program.call(Survey(admission))] == [2] * 5
+    assert [gang.fits_without(count) for count in (3, 4)] == [True, False]
     assert tuple(lease.rank for lease in gang.add()) == gang.ranks
     gang.program.commit(gang.run, 9, final=True).result()
 

@@ -39,28 +39,9 @@ def test_members_do_not_crowd_a_cache_while_like_machines_are_free():
     assert set(members(place(GangNeeds(256), machines(48, cores=8))).values()) == {8}
 
 
-@pytest.mark.parametrize(("count", "each"), [(47, 2), (20, 4), (8, 8)])
-def test_a_range_of_slots_starts_as_wide_as_the_cluster_holds(count, each):
+@pytest.mark.parametrize(("count", "each"), [(300, 4), (47, 4), (20, 4), (8, 8)])
+def test_a_range_of_slots_starts_as_wide_as_16_machines_hold(count, each):
     assert set(members(place(GangNeeds(64, most_slots=8), machines(count, cores=8))).values()) == {each}
-
-
-def test_a_wish_is_met_in_its_order_and_the_fastest_other_node_stands_in():
-    nodes, wish = machines(6), [("n04", 4, 4), ("n01", 2, 2), ("n02", 2, 2)]
-    nodes[5] = replace(nodes[5], slowness=0.8)
-
-    def placed(**needs):
-        return list(members(place(GangNeeds(8, processor="", wish=wish, **needs), nodes)).items())
-
-    assert placed() == [("n04", 4), ("n01", 2), ("n02", 2)]
-    assert placed(troubled={"n04"}) == [("n05", 4), ("n01", 2), ("n02", 2)]
-    nodes[2] = replace(nodes[2], processor="another")
-    assert placed()[-1] == ("n05", 2)
-
-
-@pytest.mark.parametrize(("fewest", "count"), [(4, 1), (None, 2)])
-def test_a_wish_shares_slots_only_if_the_gang_may(fewest, count):
-    needs = GangNeeds(8, processor="", fewest=fewest, wish=[("n01", 8, 4)])
-    assert len(members(place(needs, machines(2)))) == count
 
 
 def test_a_gang_with_replicas_leaves_room_for_each_twin():

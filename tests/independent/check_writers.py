@@ -281,7 +281,7 @@ def restarts_into_layouts(record):
     names = {gang["run"]: gang["name"] for status in record["status"] for gang in status["gangs"]}
     seats = grouped(sorted(record["seat"], key=lambda seat: seat["step"]), "key", "generation")
     for event in (entry["event"] for entry in record["event"]):
-        if chosen := re.match(r"generation (\d+): .*it (tries|goes back)", event["text"]):
+        if chosen := re.match(r"generation (\d+): .*it moves to other nodes", event["text"]):
             key, old = names.get(event["subject"]), int(chosen[1])
             before = {seat["rank"]: seat["node"] for seat in seats[key, old]}
             after = {seat["rank"]: seat["node"] for seat in reversed(seats[key, old + 1])}

@@ -167,7 +167,7 @@ def night(record, folder, key, number):
 
 
 def is_sluggish():
-    """The rig's machines take turns at being slow, which makes a gang look for another shape."""
+    """The rig's machines take turns at being slow, which makes a gang leave them."""
     return os.environ.get("MACHINE") == f"m{int(time.time() / 15) % 5}"
 
 
@@ -182,28 +182,28 @@ def tell_seat(gang):
 
 
 def make_restless(record):
-    """A gang tries a layout only in a long, calm run. This one soon tries any, and stays or not by chance."""
-    from drumline.training.driver.shape import policy, spells
+    """A gang restarts by choice only to leave a far slower node. This one soon leaves any."""
+    from drumline.training.driver.replicas import slow_teams, state
 
-    def layouts(forecast, real=policy.Forecast.layouts):
-        others = [each for each in real(forecast) if each != forecast.shape]
-        return random.sample(others, min(len(others), 1))
+    def due(self, teams):
+        return {teams[int(time.time() / 10) % len(teams)]: slow_teams.Pace(1, 0.1)}
 
-    def try_layout(self, earlier, later, to_beat, *rest, real=policy.Policy._try_layout):
-        return real(self, earlier, later, 0.5, *rest)
+    def find_no_room(self, free):
+        self._refused_s = self._now_s
+        for team in self.teams:
+            team.refusal = state.TOO_FEW_SLOTS
 
-    def order_restart(self, shape, forecast, why, real=policy.Policy._order_restart):
-        policy.TIE = random.choice([0.01, 100])
-        aim(record, random.choice([*shape]), "layout")
-        real(self, shape, forecast, why)
+    def leave_by_restart(self, nodes, real=state.ReplicasState._leave_by_restart):
+        real(self, nodes)
+        if self.restart:
+            aim(record, random.choice(self.teams).leader.node, "layout")
 
-    spells.SPELL_S, policy.TRIAL_SPELLS, policy.CHECK_AGAIN_S = 0.25, 8, 2
-    policy.Forecast.layouts, policy.Policy._order_restart = layouts, order_restart
-    policy.Forecast.ratio = lambda self, shape: 1 if shape == self.shape else 0.01
-    policy.Forecast.swaps = lambda self, seats: ({}, self.shape)
-    policy.Policy._try_layout, policy.Policy._affords = try_layout, lambda *_: True
-    policy.Policy._try_last_resort = lambda *_: False
-    policy.Ledger.error_of = policy.Ledger.rests_from_layouts = lambda *_: None
+    def has_settled(self, real=state.ReplicasState.nodes_to_restart_without):
+        return real(self) if self._now_s > 3 else []
+
+    slow_teams.SlowTeams.due, state.timing.CHECK_AGAIN_S = due, 2
+    state.ReplicasState._replace_slow, state.ReplicasState._leave_by_restart = find_no_room, leave_by_restart
+    state.ReplicasState.nodes_to_restart_without = has_settled
 
 
 def fit(epochs, pace_s, gang):

@@ -4,14 +4,13 @@ from collections import defaultdict
 from types import SimpleNamespace
 
 from drumline.errors import GangFailedError
-from drumline.protocol.move_messages import Offer
 from drumline.training.collectives.relay import reports
 from drumline.training.collectives.relay.layout import Layout, RelayPeer
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
 from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.slow_teams import SlowTeams
 from drumline.training.driver.replicas.snapshots import RankSnapshots
 from drumline.training.driver.replicas.state import ReplicasState
-from drumline.training.driver.shape.policy import Outlook
 from drumline.training.repeats import Judge
 from tests.simulation.world import World, require
 
@@ -122,7 +121,8 @@ class Copies:
         self.dropped, self.handed, self.results, self.parts = set(), {}, [], {}
         self.answered_at, self.arrivals = [], defaultdict(reports.Arrivals)
         self.snapshots, self.saved = [RankSnapshots() for _ in range(size)], [0] * size
-        self.machine = ReplicasState([((id,), f"n{id}") for id in range(size)], Judge(), self.has_replicas)
+        teams = [((id,), f"n{id}") for id in range(size)]
+        self.machine = ReplicasState(teams, Judge(), self.has_replicas, None, SlowTeams())
         self.attempts, self.struck_at, self.end = 0, None, None
         self.leaders, self.left_at, self.excused_at = list(range(size)), None, 0
 
@@ -138,7 +138,7 @@ class Copies:
             self.world.after(TROUBLE_AT_S, self.deliver, m.Leave(f"n{self.victim}", "it is drained"))
         while self.world.now < RUN_S and not self.end:
             self.world.run_until(self.world.now + m.TICK_S)
-            self.deliver(m.Ticked(self.outlook()))
+            self.deliver(m.Ticked())
             limit_s = LONGEST_PAUSE_S + 4 * (self.struck_at is not None)
             if self.fault == "paused" and len(self.able_teams()) < self.size:  # It has to be waited for.
                 self.excused_at = self.world.now
@@ -159,12 +159,6 @@ class Copies:
         require(behind < 10, "checkpoint progress", f"{behind} snapshots were never passed on")
 
     # The model.
-
-    def outlook(self):
-        """The teams' nodes, and eight spare ones."""
-        nodes = [*(team.leader.node for team in self.machine.teams), *(f"spare{n}" for n in range(99, 107))]
-        offers = {node: Offer(node, node, 1) for node in nodes}
-        return Outlook(self.world.now, len(self.results), max(self.answered_at[-1:] or [0]), offers)
 
     def able_teams(self):
         kept = (crew for crew in self.crews.values() if crew.id not in self.dropped)
@@ -279,8 +273,8 @@ class Copies:
     def perform(self, instruction):
         crew = self.crews.get(getattr(instruction, "replica", None))
         match instruction:
-            case m.Place(id, team, _, node):
-                self.place(id, team, node or f"spare{id}")
+            case m.Place(id, team):
+                self.place(id, team, f"spare{id}")
             case m.Start(id):
                 self.world.after(0.1, self.deliver, m.Started(id, f"relay {id}"))
             case m.Arrange(layout):

@@ -21,10 +21,10 @@ from drumline.node.store.free_space import FreeSpace
 from drumline.training.driver import generation_state
 from drumline.training.driver.generation_state import GenerationState, Phase
 from drumline.training.driver.replicas import timing
+from drumline.training.driver.replicas.slow_teams import SlowTeams
 from drumline.training.driver.replicas.snapshots import RankSnapshots
 from drumline.training.driver.replicas.state import ReplicasState
 from drumline.training.driver.replicas.teams import Replica
-from drumline.training.driver.shape.policy import Policy
 from drumline.training.repeats import Judge
 from tests.simulation.seeds import failure_of, simulate
 
@@ -157,7 +157,7 @@ DEFECTS = {
     ),
     "moves never back off": ("flapping", (timing.Backoff, "begin", lambda *_: None)),
     "a race is always won": ("needless move", (timing, "race", lambda *_: (True, 1, 1))),
-    "slow nodes are not found": ("move progress", (Policy, "look", lambda *_: [])),
+    "slow nodes are not found": ("move progress", (SlowTeams, "due", lambda *_: {})),
     "the gang waits for good": ("copy pause", (ReplicasState, "_take_over", lambda *_: None)),
     "a last copy's loss is passed over": (
         "copy pause",

@@ -36,7 +36,7 @@ def report_for(state, seconds, **calls):
     """Each copy waits at a call, and has every result before it."""
     instructions = []
     for _ in range(round(seconds / m.TICK_S)):
-        instructions += state.handle(m.Ticked(None, False, True, None))
+        instructions += state.handle(m.Ticked(False, True, None))
         for name, call in calls.items():
             progress = RelayProgress(9, call, call, 0, 0, 0, {}, lacking=call)
             instructions += state.handle(m.Reported(int(name[1:]), progress))
@@ -132,7 +132,7 @@ def test_a_new_replica_is_judged_by_the_same_calls_of_its_twin(pace, is_dropped)
         reports = (0, ahead, calls, 0.2), (1, ahead, calls, 0.2), (2, own_calls * late, own_calls, 0.24)
         for id, delivered, count, own_s in reports:
             state.handle(m.Reported(id, RelayProgress(9, ahead, delivered, 0, count, own_s, {})))
-        dropped += kinds(state.handle(m.Ticked(None, False, True, None)), m.Drop)
+        dropped += kinds(state.handle(m.Ticked(False, True, None)), m.Drop)
     assert bool(dropped) == is_dropped
 
 
@@ -142,10 +142,10 @@ def test_a_replica_that_draws_level_while_the_gang_stands_still_is_not_behind():
     state.teams[0].second.stage = Stage.CATCHING_UP
     instructions = []
     for delivered in 10, 30, 50, 70, 85, 98:
-        instructions += state.handle(m.Ticked(None, False, True, None))
+        instructions += state.handle(m.Ticked(False, True, None))
         for id in 0, 1:
             instructions += state.handle(m.Reported(id, RelayProgress(9, 100, 100, 0, 0, 0, {})))
         instructions += state.handle(m.Reported(2, RelayProgress(9, 100, delivered, 0, 20, 0, {})))
-    instructions += state.handle(m.Ticked(None, False, True, None))
+    instructions += state.handle(m.Ticked(False, True, None))
     notes = [each.text for each in kinds(instructions, m.Note)]
     assert notes == ["has a replica of rank 0 on node n2"]

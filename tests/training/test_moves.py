@@ -3,14 +3,13 @@
 import contextlib
 import json
 import socket
-import subprocess
 
 import pytest
 
 from tests.faults.hosts import Hosts
 from tests.support.seccomp import skip_without_file_guard
 from tests.support.throttle import throttled
-from tests.support.waiting import PATIENCE_S, wait_for
+from tests.support.waiting import wait_for
 
 PROGRAM = """
 import json, os, signal, socket, sys, time
@@ -197,47 +196,71 @@ def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluste
     assert logs == [list(map(str, range(8000)))] * 2
 
 
-IN_HALVES = """
-from drumline.training.driver import generation
-from drumline.training.driver.replicas import performer
-generation.spans_machines, performer.spans_machines, performer.movable_size = [lambda *_: 1] * 3
+UNTIL_RELEASED = """
+import json, os, sys, time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    weights, total, lengths = np.zeros(3), 0.0, []
+    gang.track(weights=weights)
+    for epoch in gang.epochs(2):
+        offset = gang.all_reduce(2.0 * (epoch.index + gang.rank))
+        for batch in epoch.batches(2):
+            if not first_steps and not os.path.exists("released"):
+                # On a crowded host, the throttle alone can leave a node as much time as the others get.
+                time.sleep(0.2 if dl.runtime.context.current_worker().node.id == "n1" else 0.005)
+            if kind == "hidden":
+                sys.hidden = getattr(sys, "hidden", 0) + 1
+                total += sys.hidden
+            is_over = gang.step >= first_steps if first_steps else os.path.exists("released")
+            is_over = gang.step >= lengths[0] + 200 if lengths else is_over
+            sums = gang.all_reduce(np.array([np.sin(batch["id"]).sum(), np.random.random(), 1.0, is_over]))
+            weights[:] = np.sin(weights) + weights + sums[:3] + offset
+            if sums[3]:
+                break
+        lengths.append(gang.step)
+    return weights.tolist(), total, lengths
+
+kind, first_steps = sys.argv[1], int(sys.argv[2])
+result = dl.train(fit, dl.range(1_600_000), workers=4, max_restarts=1)
+print(json.dumps([result.values, result.generations]))
 """
 
 
-def result_of_long(cluster, job):
-    """It must take steps in every minute. How long 40,000 take depends on the host's load."""
-    steps = None
-    while job.returncode is None:
-        before, steps = steps, [each["step"] for each in cluster.status()["gangs"]]
-        assert steps != before or job.returncode is not None, f"the gang stands still:\n{job.stderr}"
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            job.process.wait(PATIENCE_S)
-    return json.loads(job.wait().stdout.splitlines()[-1])
+def run_beside_small_nodes(cluster, kind, has_settled):
+    """No other node has room for both ranks of the slow one. Returns the generations and the errors' text.
 
-
-@pytest.mark.parametrize("in_halves", [False, True], ids=["by a restart", "in halves"])
-def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster, in_halves):
-    cluster = make_cluster(nodes=2, slots=2)
-    program = IN_HALVES * in_halves + (
-        PROGRAM.replace("16_000", "160_000")
-        .replace("workers=2", "workers=4")
-        .replace("restarts=0", "restarts=1")
-    )
-    job = cluster.start(program, "untimed", released := cluster.work / "released")
+    The first epoch lasts until the gang has settled, and the clean run then takes as many steps.
+    """
+    job = cluster.start(program := cluster.write(UNTIL_RELEASED), kind, 0)
     cluster.wait_for_status(lambda status: [each for each in status["gangs"] if each["saved_step"]])
-    for node in "n2", "n3":
-        words = f"--id={node}", "--slots=1", "--memory=64MB", f"--dir={cluster.work / node}"
-        cluster.start_cli(
-            "node", f"--controllers={cluster.address}", *words, env={"DRUMLINE_TOKEN": cluster.token}
-        )
-        cluster.wait_for_node(node, "alive")
-
-    def has_left(status):
-        return {member["node"] for member in status["gangs"][0]["members"]} == {"n0", "n2", "n3"}
-
     with slow(cluster, "n1"):
-        cluster.wait_for_status(has_left, "the gang to leave n1")
-    released.touch()
-    values, generations = result_of_long(cluster, job)
-    assert generations == 2 - in_halves and "because node n1 is slow" in job.stderr
-    assert values == result_of_long(cluster, cluster.start(program, "untimed", released))[0]
+        for node in "n2", "n3":
+            words = f"--id={node}", "--slots=1", "--memory=64MB", f"--dir={cluster.work / node}"
+            cluster.start_cli(
+                "node", f"--controllers={cluster.address}", *words, env={"DRUMLINE_TOKEN": cluster.token}
+            )
+            cluster.wait_for_node(node, "alive")
+        cluster.wait_for_status(lambda status: has_settled(status["gangs"][0]), "the gang to settle")
+        step = cluster.status()["gangs"][0]["step"]
+        cluster.wait_for_status(lambda status: status["gangs"][0]["step"] > step + 20, "further steps")
+    (cluster.work / "released").touch()
+    values, generations = json.loads(job.wait().stdout.splitlines()[-1])
+    clean = cluster.run(program, kind, values[0][2][0])
+    assert values == json.loads(clean.stdout.splitlines()[-1])[0]
+    return generations, job.stderr
+
+
+def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster):
+    def has_left(gang):
+        return {member["node"] for member in gang["members"]} == {"n0", "n2", "n3"}
+
+    generations, stderr = run_beside_small_nodes(make_cluster(nodes=2, slots=2), "plain", has_left)
+    assert generations == 2 and "it moves to other nodes, because node n1 is slow" in stderr
+
+
+def test_a_gang_stays_on_a_slow_node_if_a_restart_would_lose_state(make_cluster):
+    cluster = make_cluster(nodes=2, slots=2)
+    reason = "a restart could change its result: new members got other values for fit.total"
+    assert run_beside_small_nodes(cluster, "hidden", lambda _: reason in cluster.cli("events").stdout)[0] == 1

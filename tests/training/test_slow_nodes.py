@@ -1,94 +1,139 @@
-"""Which nodes a gang would leave, and for which."""
+"""Which nodes a gang would leave, and when it gives that up."""
 
 import os
+import random
 import subprocess
 import sys
 
 import pytest
 
-from drumline.protocol.move_messages import Offer
+from drumline.protocol.move_messages import TOO_FEW_SLOTS
 from drumline.system.linux import CoreWaits
 from drumline.training.driver.replicas import messages as m
+from drumline.training.driver.replicas.slow_teams import SlowTeams
 from drumline.training.driver.replicas.state import ReplicasState
-from drumline.training.driver.replicas.timing import Times
-from drumline.training.driver.shape.forecast import Limits, Seat, movable_size
-from drumline.training.driver.shape.policy import Outlook, Policy, Replace, Teams
+from drumline.training.driver.replicas.teams import Replica, Team
+from drumline.training.driver.replicas.timing import Backoff, Times
 from tests.support.waiting import wait_for
 
 STEP_S = 0.06
 
 
-def first_move(teams, has_hub=True, policy=None, spares=(1,) * 4, step_s=STEP_S, **outlook):
-    """Each team is its `Times` for one step, and each spare its sample. None if it stays for 3 minutes."""
-    policy, seats = policy or Policy(Limits()), [Seat(f"n{team}", 1) for team in range(len(teams))]
-    samples = {seat.node: 1 for seat in seats} | {f"spare{n}": each for n, each in enumerate(spares)}
-    offers = {node: Offer(node, node if has_hub else "host", 1, each) for node, each in samples.items()}
-    for second in range(180):
-        steps = round(second / step_s)
-        times = {team: Times(*(steps * x for x in each)) for team, each in enumerate(teams)}
-        now = Outlook(second, steps, steps * step_s, offers, **outlook)
-        for order in policy.look(now, seats, Teams(times, list(times), have_hub=has_hub)):
-            assert isinstance(order, Replace)
-            return order
-    return None
+class Gang:
+    def __init__(self, size, has_hub=True):
+        self.teams = [Team((rank,), Replica(rank), Backoff(0)) for rank in range(size)]
+        self.slow, self.has_hub, self.next_id = SlowTeams(), has_hub, size
+
+    def run(self, seconds, steps, step_s=STEP_S):
+        """Each of `steps` is a team's `Times` for one. Returns the ranks that should then leave."""
+        for _ in range(round(seconds / m.TICK_S)):
+            for each, step in zip(self.teams, steps, strict=True):
+                each.leader.times = each.leader.times.plus(Times(*(x * m.TICK_S / step_s for x in step)))
+            self.slow.tick(self.teams, self.has_hub)
+        return [each.ranks[0] for each in self.slow.due(self.teams)]
+
+    def move(self, rank, **options):
+        moved, self.next_id = self.teams[rank], self.next_id + 1
+        moved.slowness = self.slow.due(self.teams)[moved].times
+        self.slow.note_try(moved, **options)
+        moved.leader = Replica(self.next_id)
+
+
+def leaving(steps, has_hub=True):
+    return Gang(len(steps), has_hub).run(180, steps)
 
 
 def team(turn_s):
     return Times(1, turn_s - 0.002, 1, turn_s)
 
 
-def test_a_slower_team_stays_if_the_gang_seldom_waits_for_it():
-    assert not first_move([*[team(0.03)] * 100, team(0.047)], left_s=40_000)
+def test_a_team_stays_unless_it_is_far_slower_and_the_gang_loses_much_by_that():
+    assert not leaving([*[team(0.03)] * 100, team(0.042)])
+    assert not leaving([team(0.003), team(0.003), team(0.012)])
 
 
-def test_the_worst_team_goes_first_to_the_node_with_the_best_samples():
-    move = first_move([*[team(0.03)] * 8, team(0.05), team(0.055)], spares=(1.4, 0.9, 1))
-    assert (move.team, move.node) == (9, "spare1")
-
-
-def test_a_gang_on_one_host_leaves_a_node_that_is_half_slower():
-    assert first_move([Times(1, 0.036), Times(1, 0.054), Times(1, 0.036)], has_hub=False).team == 1
+def test_teams_that_set_the_pace_do_not_hide_each_other_and_the_worst_goes_first():
+    assert leaving([team(0.02), team(0.05), team(0.058)]) == [2, 1]
 
 
 def test_only_the_far_team_moves_though_all_compute_alike():
     near, far = Times(1, 0.005, 1, 0.006), Times(1, 0.005, 1, 0.058)
-    assert first_move([near, far, near]).team == 1
+    assert leaving([near, far, near]) == [1]
+    assert not (pair := Gang(2)).run(3, [near, near]) and pair.run(7, [near, far]) == [1]
 
 
-def test_two_teams_that_set_the_pace_do_not_hide_each_other():
-    assert not first_move([*[team(0.02)] * 3, team(0.058), team(0.058)]).is_mild
+def test_the_others_are_not_blamed_for_a_slow_hub():
+    assert leaving([team(0.04), Times(1, 0.005, 1, 0.02), Times(1, 0.005, 1, 0.058), team(0.007)]) == [0]
 
 
-def test_a_slow_node_is_named_though_there_is_no_other():
-    move = first_move([team(0.02), team(0.058)], spares=())
-    assert move.node is None and "node n1 is slow" in move.cause
-
-
-def test_the_loser_of_a_race_is_tried_again_only_if_no_other_is_left():
-    policy, teams = Policy(Limits()), [team(0.02), team(0.058)]
-    for node in "spare0", "spare1", "spare0":
-        assert first_move(teams, policy=policy, spares=(1, 1)).node == node
-        policy.on_race_lost(1, node, 1.1)
-        policy.begin(1, 1)
-
-
-@pytest.mark.parametrize(
-    ("left_s", "epoch_s", "moves"), [(4000, 0, True), (4000, 4000, False), (4000, 400, True), (2, 0, False)]
-)
-def test_a_move_must_repay_its_cost_and_the_rows_that_it_fetches(left_s, epoch_s, moves):
-    teams = [team(0.05), team(0.05), team(0.059)]
-    assert bool(first_move(teams, left_s=left_s, epoch_s=epoch_s)) == moves
-
-
-@pytest.mark.parametrize(("others_s", "moved"), [(0.005, 2), (0.04, None)], ids=["alone", "all"])
+@pytest.mark.parametrize(("others_s", "moved"), [(0.005, [2]), (0.04, [])], ids=["alone", "all"])
 def test_on_one_host_a_team_without_cores_is_slow_unless_all_lack_them(others_s, moved):
-    move = first_move([Times(1, 0.005, queued_s=each) for each in (others_s, others_s, 0.055)], False)
-    assert (move and move.team) == moved
+    assert leaving([Times(1, 0.005, queued_s=each) for each in (others_s, others_s, 0.055)], False) == moved
 
 
-@pytest.mark.parametrize(("rooms", "size"), [([], 8), ([8] * 4, 8), ([8, *[4] * 200], 4), ([2] * 200, 8)])
-def test_teams_are_halved_if_only_halves_could_move(rooms, size):
-    assert movable_size(8, 256, rooms) == size
+def test_a_team_that_is_less_slow_must_be_so_for_longer():
+    gang, steps = Gang(2), [team(0.035), team(0.058)]
+    assert not gang.run(10, steps) and gang.run(10, steps) == [1]
+
+
+def test_short_spells_move_nobody():
+    gang = Gang(2)
+    for _ in range(100):
+        assert not gang.run(3, [team(0.02), team(0.058)]) + gang.run(5, [team(0.02)] * 2)
+
+
+@pytest.mark.parametrize(("by_restart", "tries"), [(False, 3), (True, 1)])
+def test_it_gives_up_moving_ranks_whose_own_code_is_slow_until_they_become_far_slower(by_restart, tries):
+    gang, count = Gang(3), 0
+    for _ in range(400):
+        for rank in gang.run(10, [team(0.01), team(0.01), team(0.03)], 0.03):
+            gang.move(rank, is_last=by_restart)
+            count += 1
+    assert count == tries
+    assert gang.run(10, [team(0.01), team(0.01), team(0.1)], 0.1) == [2]
+
+
+def test_a_move_that_helped_does_not_delay_the_next():
+    gang = Gang(2)
+    assert gang.run(7, [team(0.02), team(0.058)]) == [1]
+    gang.move(1, is_last=True)
+    assert not gang.run(30, [team(0.02)] * 2) and gang.run(7, [team(0.02), team(0.058)]) == [1]
+
+
+@pytest.mark.parametrize("spell_s", [4, 15, 60])
+def test_moves_become_rare_among_machines_that_are_all_robbed_by_turns(spell_s):
+    gang, draw, moves = Gang(32), random.Random(spell_s), 0
+    for second in range(3600):
+        if not second % spell_s:
+            steps = [team(0.058 if draw.random() < 0.15 else 0.02) for _ in gang.teams]
+        for rank in gang.run(1, steps)[:1]:
+            gang.move(rank)
+            steps[rank], moves = team(0.02), moves + 1
+    assert 0 < moves <= 8
+
+
+def test_a_team_without_room_asks_for_one_node_again_and_then_for_a_check_before_any_restart():
+    slow = SlowTeams()
+    state = ReplicasState([((0, 1), "n0"), ((2, 3), "n1")], None, False, None, slow)
+
+    def refused(instructions):
+        places = [each for each in instructions if isinstance(each, m.Place)]
+        for place in places:
+            state.handle(m.Refused(place.replica, TOO_FEW_SLOTS))
+        return [(place.team, place.may_share) for place in places]
+
+    def run(seconds):
+        for _ in range(round(seconds / m.TICK_S)):
+            state.handle(m.Stepped(0, 8, 0.02))
+            state.handle(m.Stepped(1, 8, 0.24))
+            yield from refused(state.handle(m.Ticked()))
+
+    assert list(run(8)) == [(1, False)] and state.nodes_to_restart_without() == ["n1"]
+    asked = [refused(state.handle(m.RoomWithout(["n1"]))) for _ in range(3)]
+    assert asked == [[(1, False)], [(0, True)], []] and not state.restart
+    slow.is_checked = True
+    state.handle(m.RoomWithout(["n1"]))
+    assert state.restart.slow_nodes == ["n1"]
 
 
 def test_a_gang_is_calm_again_a_while_after_its_last_trouble():

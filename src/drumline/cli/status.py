@@ -242,8 +242,8 @@ def _show_gangs(gangs: Sequence[GangStatus]) -> None:
         columns = ["run", "name", "state", "slots", "generation", "epoch", "step", "rows/s", "left"]
         print_table([*columns, "saved", "metrics"], rows, "Gangs")
     for gang in gangs:
-        for text in filter(None, (gang.shape, gang.move)):
-            print(f"Run {gang.name or gang.run} {text}.")
+        if gang.move:
+            print(f"Run {gang.name or gang.run} {gang.move}.")
         if gang.silent_s:
             print(
                 f"Run {gang.name or gang.run} is silent for {duration(gang.silent_s)}: its figures are old."

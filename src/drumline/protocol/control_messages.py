@@ -360,9 +360,7 @@ class AdmitGang(Request[Placement], id=116):
     blocks_job: bool = False  # Nothing else in its job is running, so nothing can release what that holds.
     saved_step: int | None = None  # The newest that its driver knows of, which old records would lack.
     may_be_early: bool = False  # Its driver runs none of the user's code in an early one before `AwaitStart`.
-    # Nodes, the hubs' first, each with its ranks and the workers that it must have room for.
-    wish: list[tuple[str, int, int]] = []
-    most_slots: int = 0  # Without a wish, it is placed so that each rank has up to so many idle ones in all.
+    most_slots: int = 0  # It is placed so that each rank has up to so many idle ones in all.
 
 
 class AwaitStart(Request[None], id=191):

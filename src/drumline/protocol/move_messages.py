@@ -1,6 +1,6 @@
 """What a driver asks of the controller to give ranks a replica. Each request is safe to repeat."""
 
-from msgspec import Struct, field
+from msgspec import field
 
 from drumline.errors import Error
 from drumline.protocol.control_messages import AdmitGang, generation_topic
@@ -34,7 +34,6 @@ class LeaseReplica(Request[list[Lease]], id=306):
     ranks: tuple[int, ...]
     shunned: list[str]  # Nodes.
     in_place_of: int | None = None  # A spare replica, which ends and leaves its node to this one.
-    node: str | None = None  # This one or none.
     may_share: bool = False  # Where no node has the room, some get leases without slots.
 
 
@@ -65,18 +64,11 @@ class CouldSpread(Request[bool], id=319):
     admission: AdmitGang  # Its `after` is the running generation.
 
 
-class Offer(Struct, frozen=True, array_like=True):
-    node: str
-    host: str
-    slots: int  # With those that the gang has there.
-    slowness: float = 1  # By its samples, which count stolen time.
-    round_trip_s: float = 0  # To the gang's centre.
-
-
-class Survey(Request[list[Offer]], id=330):
-    """The sound nodes with its kind of processor that a running gang could use."""
+class FitsWithout(Request[bool], id=332):
+    """Whether a running gang would have all its slots on other sound nodes, if it started again now."""
 
     admission: AdmitGang  # Its `after` is the running generation.
+    nodes: list[str]
 
 
 class IdleSlots(Request[dict[str, int]], id=331):

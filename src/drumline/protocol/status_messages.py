@@ -104,7 +104,6 @@ class GangProgress(Struct):
     overall: StepTimes | None = None
     nodes: list[NodeTimes] = []
     slow_steps: list[SlowSteps] = []
-    shape: str | None = None
 
 
 class Progress(Struct):
@@ -222,7 +221,6 @@ class GangStatus(Struct):
     idle_s: float | None = None  # Since the last step, if that is unusually long.
     recent: StepTimes | None = None  # The mean rank's.
     silent_s: float | None = None  # Since its program last reported, if that is unusually long.
-    shape: str | None = None  # Which other shape it tried last, and why it stays.
 
     @property
     def has_ended(self) -> bool:

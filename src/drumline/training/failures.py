@@ -1,6 +1,7 @@
 """How a generation ends badly, and whether the gang starts again. No I/O."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from drumline import errors
@@ -46,8 +47,11 @@ class YieldedError(GenerationLostError):
     """The gang has saved a checkpoint, and given its slots to a job of higher priority."""
 
 
+@dataclass
 class SpreadError(GenerationLostError):
-    """The gang has saved a checkpoint, and starts again in another layout."""
+    """The gang has saved a checkpoint, and starts again on more slots, or away from slow nodes."""
+
+    slow_nodes: Sequence[str] = ()
 
 
 class AlreadyFinishedError(Exception):

@@ -21,11 +21,11 @@ from drumline.protocol.drain_messages import Vacate
 from drumline.protocol.move_messages import (
     CouldSpread,
     EndReplica,
+    FitsWithout,
     IdleSlots,
     LeaseRelays,
     LeaseReplica,
     NoteMove,
-    Survey,
 )
 from drumline.protocol.node_messages import ReadLog
 from drumline.protocol.types import Libraries, NodeInfo
@@ -104,7 +104,7 @@ class ProgramService:
             LeaseReplica: answering(moves.lease_replica),
             EndReplica: answering(moves.end_replica),
             CouldSpread: answering(moves.could_spread),
-            Survey: answering(moves.survey),
+            FitsWithout: answering(moves.fits_without),
             IdleSlots: answering(moves.idle_slots),
             NoteMove: answering(moves.note),
             GetCleanEnds: answering(lambda request: jobs.current(request.caller).record.clean_ends),

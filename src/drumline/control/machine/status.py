@@ -317,7 +317,6 @@ class StatusBoard:
             members=members,
             metrics=progress.metrics,
             move=progress.move,
-            shape=progress.shape if state == "running" else None,
             epochs=progress.epochs,
             started_at=record.started_at,
             ended_at=self._end_of(record),

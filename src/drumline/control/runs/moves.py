@@ -15,13 +15,12 @@ from drumline.protocol.move_messages import (
     TOO_FEW_SLOTS,
     CouldSpread,
     EndReplica,
+    FitsWithout,
     IdleSlots,
     LeaseReplica,
     MoveRefusedError,
     NoteMove,
-    Offer,
     SparesWanted,
-    Survey,
 )
 from drumline.protocol.types import Lease
 
@@ -88,23 +87,21 @@ class Moves:
             self._queue.claim(record.id, ticket.priority)
         return gains
 
-    def survey(self, request: Survey) -> list[Offer]:
+    def fits_without(self, request: FitsWithout) -> bool:
         admission = request.admission
         gang = self._runs.checked(admission.caller, admission.run)
-        if not (gang.is_live(admission.after) and gang.members):
-            return []
+        if not (gang.is_live(admission.after) and gang.members) or self._queue.could_use(self._table.firm):
+            return False
         own, kinds = gang.slots_by_machine(), self._membership.measurements.processors
-        _, usable, centre = self._survey(gang, admission, 0, [*admission.crashing, *self._membership.quiet()])
+        shunned = [*request.nodes, *admission.crashing, *self._membership.quiet()]
         kind = self._membership.measurements.kind_of(held.lease.node for held in gang.members.values())
-        higher = self._pools.held_above(self._pools.priority_of(gang.record.job))
-        is_wanted = self._queue.could_use(self._table.firm)
-        offers = []
-        for node in usable:
+        higher, room = self._pools.held_above(self._pools.priority_of(gang.record.job)), 0
+        for node in self._survey(gang, admission, 0, shunned)[1]:
             machine = self._table.machines[node.id]
-            slots = own[machine] + max(machine.firm - higher[machine], 0) * (not is_wanted)
-            if slots and kinds[node.id] == kind and not self._membership.trouble(node.id):
-                offers.append(Offer(node.id, node.host, slots, node.slowness, node.round_trip_s(centre)))
-        return offers
+            if kinds[node.id] == kind and not self._membership.trouble(node.id):
+                slots = own[machine] + max(machine.firm - higher[machine], 0)
+                room += slots // gang.record.slots_per_worker
+        return room >= len(gang.members)
 
     def idle_slots(self, request: IdleSlots) -> dict[str, int]:
         """Its own job's tasks do not count, since they make its rows."""
@@ -163,7 +160,6 @@ class Moves:
             raise MoveRefusedError(WANTED)
         may_share = request.may_share and not gang.record.memory
         own, usable, centre = self._survey(gang, admission, 0 if may_share else ranks, request.shunned)
-        usable = [node for node in usable if request.node in (None, node.id)]
         twin = gang.members[request.ranks[0]].machine.info
         kind = self._membership.measurements.processors[twin.id]  # Others may round differently.
         if not (usable := [node for node in usable if node.id != twin.id and node.processor == kind]):

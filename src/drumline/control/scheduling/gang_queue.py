@@ -468,7 +468,7 @@ class GangQueue:
         troubled = {node.id for node, _ in room if self._membership.trouble(node.id)}
         room = self._ready_for(ticket, room, troubled) if ticket.restarting else room
         limits = request.replicas, troubled, ticket.workers, request.crashing
-        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, *limits, request.wish, request.most_slots)
+        needs = GangNeeds(ticket.ranks, TYPICAL_LOAD, *past, *limits, request.most_slots)
         candidates = self._membership.candidates(room, ticket.slots_per_worker)
         placed, machines = place(needs, candidates), self._table.machines
         assert len(placed) == ticket.ranks, "a gang is placed only where it fits"
@@ -482,8 +482,7 @@ class GangQueue:
         unwell = {*troubled, *ticket.request.avoid, *ticket.request.crashing}
         if ticket.processor is not None:
             unwell.update(node.id for node, _ in room if not self._is_of_kind(ticket.processor, node))
-        chosen = {id for id, *_ in ticket.request.wish}.difference(ticket.previous)  # It restarts for these.
-        for unready in self._membership.quiet(), set(self._membership.newcomers()) - chosen:
+        for unready in self._membership.quiet(), set(self._membership.newcomers()):
             rest = [each for each in room if each[0].id not in unready]
             fitting = sum(slots // ticket.slots_per_worker for node, slots in rest if node.id not in unwell)
             room = rest if fitting >= ticket.ranks else room

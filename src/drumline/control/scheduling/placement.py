@@ -25,6 +25,9 @@ T = TypeVar("T")
 
 TIE = 1.05  # The model cannot tell steps apart that differ by less.
 STAYING = 0.9  # A node that had members may be this much worse than a new one, since it has their rows.
+# A step waits for its slowest machine, which on more than these has cost what wider ranks gained.
+# See journal/leaving-slow-machines.md.
+MOST_HOSTS_FOR_WIDTH = 16
 
 
 @dataclass(frozen=True)
@@ -39,8 +42,7 @@ class GangNeeds:
     troubled: Collection[str] = ()  # Likewise, but before another kind of processor.
     fewest: int | None = None  # If set, the ranks may share the room of so many.
     crashing: Collection[str] = ()  # This job's members keep dying on them. They count as troubled.
-    wish: Sequence[tuple[str, int, int]] = ()  # These two are as in `AdmitGang`.
-    most_slots: int = 0
+    most_slots: int = 0  # As in `AdmitGang`.
 
 
 class _Option(NamedTuple):
@@ -60,8 +62,6 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
     sound = [node for node in reachable if node.id not in troubled]
     own_kind = [node for node in reachable if node.processor == needs.processor]
     best = [node for node in sound if node.processor == needs.processor]
-    if wished := _as_wished(needs, best):
-        return _by_branch(wished)
     fewest = needs.fewest or needs.workers
     first = sound if _room(best) >= needs.workers else []
     # A gang that needs shunned nodes anyway still keeps off the troubled ones, if it can.
@@ -83,21 +83,6 @@ def place(needs: GangNeeds, candidates: Sequence[Candidate]) -> list[Candidate]:
             limit_s = TIE * min(option.step_s for option in options)
             return _by_rank(min((option for option in options if option.step_s <= limit_s), key=_preference))
     return []
-
-
-def _as_wished(needs: GangNeeds, nodes: Sequence[Candidate]) -> dict[Candidate, int]:
-    """The fastest other node stands in for one that cannot serve. Empty if none can."""
-    named, members = {id: room for id, _, room in needs.wish}, {}
-    by_id = {node.id: node for node in nodes if node.room >= named.get(node.id, 0)}
-    others = sorted((node for node in nodes if node.id not in named), key=lambda node: node.slowness)
-    for id, ranks, _ in needs.wish:
-        stand_ins = (node for node in others if node.room >= ranks and node not in members)
-        if node := by_id.get(id) or next(stand_ins, None):
-            members[node] = ranks
-    room = sum(min(ranks, node.room) for node, ranks in members.items())
-    return (
-        members if sum(members.values()) == needs.workers and room >= (needs.fewest or needs.workers) else {}
-    )
 
 
 def crowding(ranks: Mapping[T, int], room: Mapping[T, int]) -> float:
@@ -179,10 +164,13 @@ def _alike(needs: GangNeeds, nodes: Sequence[Candidate]) -> list[Sequence[Candid
 
 
 def _widest(needs: GangNeeds, nodes: Sequence[Candidate]) -> Sequence[Candidate]:
-    """The same nodes, as if each member took the most slots with which the gang fits."""
+    """The same nodes, as if each member took the most slots with which the gang fits on a few hosts."""
     for width in range(needs.most_slots * (needs.replicas == 1), nodes[0].slots_per_worker, -1):
         rooms = {node: room for node in nodes if (room := node.room * node.slots_per_worker // width)}
-        if sum(rooms.values()) >= needs.workers:
+        by_host: Counter[str] = Counter()
+        for node, room in rooms.items():
+            by_host[node.host] += room
+        if sum(room for _, room in by_host.most_common(MOST_HOSTS_FOR_WIDTH)) >= needs.workers:
             return [replace(node, room=room, slots_per_worker=width) for node, room in rooms.items()]
     return nodes
 

@@ -120,7 +120,7 @@ function showRun(runs, job, events) {
   show("run-trouble", trouble ? html("p", { class: "trouble prose" }, trouble) : [],
     gang.idle_s ? html("p", { class: "notice prose" }, `No step has ended for ${duration(gang.idle_s)}.`,
       job?.waiting_for ? ` Its job waits for ${job.waiting_for}.` : "") : [],
-    [gang.shape, gang.move].filter(Boolean).map((text) => html("p", { class: "faint" }, `It ${text}.`)));
+    gang.move ? html("p", { class: "faint" }, `It ${gang.move}.`) : []);
   const room = byId("timeline").clientWidth;
   show("timeline", timeline(events.filter((event) => event.subject === gang.run), isOver(gang) ? null : serverTime, room,
     events.filter((event) => event.silent_since)));

@@ -79,7 +79,7 @@ async def admit(
     replicas: int = 1,
     saved_step: int | None = None,
     may_be_early: bool = False,
-    wish: Sequence[tuple[str, int, int]] = (),
+    avoid: Sequence[str] = (),
     most_slots: int = 0,
 ) -> Placement:
     """Wait for the run's next generation, and ask again whenever what it has said changes."""
@@ -90,8 +90,8 @@ async def admit(
         while True:
             changed.clear()
             request = replace(
-                admission(session, run, after, timeout_s, lent),
-                wish=list(wish),
+                asked := admission(session, run, after, timeout_s, lent),
+                avoid=[*asked.avoid, *avoid],
                 most_slots=most_slots,
                 sizes=sizes,
                 has_yielded=has_yielded,

@@ -38,8 +38,9 @@ from drumline.training.driver.replicas.messages import Closing, SlotsWanted
 from drumline.training.driver.replicas.performer import Replicas
 from drumline.training.driver.run_state import RunState
 from drumline.training.driver.stalls import TICK_S
+from drumline.training.driver.steering import Steering
 from drumline.training.driver.yielding import Yielding
-from drumline.training.failures import GenerationLostError, SpreadError
+from drumline.training.failures import GenerationLostError
 from drumline.training.messages import Launch, MemberProgress, Sender, SnapshotTaken, StepSummary
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay
@@ -83,6 +84,7 @@ class Generation:
         self.tasks = BackgroundTasks(lambda error: self.handle(state.DriverFailed(error)))
         self.key = os.urandom(32)
         self._replicas = Replicas(self, owner, placement.leases)
+        self._steering = Steering(owner, placement.leases, self._replicas)
         self.lend = self._replicas.lend
         self.saver = Saver(
             session, owner, nodes, self._snapshot_group, self._replicas.node_of, self._replicas.retire
@@ -110,7 +112,7 @@ class Generation:
             self.tasks.spawn(self._tick())
             if self._is_early:
                 self.tasks.spawn(self._await_start())
-            self.tasks.spawn(self._replicas.steering.steer(self._replicas.ranks_by_node, self._reshape))
+            self.tasks.spawn(self._steering.steer(self._yielding))
             with self._session.drains.moving(self._vacate):
                 return await self._outcome
         except GenerationLostError:
@@ -187,9 +189,6 @@ class Generation:
         if not self._session.drains.nodes.isdisjoint(self._nodes):
             self._yielding.order_checkpoint()
 
-    def _reshape(self, why: str) -> None:
-        self._yielding.want_end(SpreadError(why))
-
     def _is_checkable(self) -> bool:
         return not self._spec.deterministic or self._check.has_record_after(self._progress.saved_step or 0)
 
@@ -224,7 +223,6 @@ class Generation:
         )
 
     async def _launch(self, peers: list[Peer]) -> None:
-        peers = self._replicas.in_teams(peers)
         self._replicas.begin(self._members, peers, [each.pid for each in self._progress.members])
         relays: dict[int, str] | None = {}
         if spans_machines(peers) or self._owner.spec.replicas > 1:
@@ -275,9 +273,7 @@ class Generation:
             case messages.AwaitSaveOrder():
                 return self.tasks.spawn(self._yielding.await_order())
             case messages.AwaitSlots(sender, slots):
-                return self.tasks.spawn(
-                    self._replicas.steering.await_width(self._replicas.node_of(sender), slots)
-                )
+                return self.tasks.spawn(self._steering.await_width(self._replicas.node_of(sender), slots))
             case GenerationAborted():
                 self._replicas.handle(Closing())
             case messages.AwaitRollCall():

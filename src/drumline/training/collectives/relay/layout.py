@@ -63,16 +63,6 @@ def spans_machines(peers: Sequence[Peer]) -> bool:
     return len({(peer.host, split_address(peer.address)[0]) for peer in peers}) > 1
 
 
-def in_teams_of(size: int, peers: Sequence[Peer]) -> list[Peer]:
-    """A peer's node names its team, so a node with more ranks gets several names."""
-    seen: Counter[str] = Counter()
-    named = []
-    for peer in peers:
-        part, seen[peer.node] = seen[peer.node] // size, seen[peer.node] + 1
-        named.append(peer._replace(node=f"{peer.node}/{part}") if part else peer)
-    return named
-
-
 def teams_of(peers: Sequence[Peer]) -> tuple[tuple[int, ...], ...]:
     """The first teams get the posts. Placement gives the lowest ranks to the most central machines, and hubs
     on one host would share its link."""

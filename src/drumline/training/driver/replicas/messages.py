@@ -5,7 +5,6 @@ from msgspec import Struct
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Report
 from drumline.training.driver import generation_state
-from drumline.training.driver.shape.policy import Outlook
 from drumline.training.relay_messages import Command
 from drumline.training.repeats import Digests
 
@@ -17,7 +16,6 @@ class Event(Struct, frozen=True):
 
 
 class Ticked(Event, frozen=True):
-    outlook: Outlook | None = None
     lacks_rows: bool = False
     rows_need_slots: bool = False  # Replicas would take those that are making the gang's rows.
     # The epochs after this one, for which a node can keep rows. None if rows are read once, and 0 until made.
@@ -107,6 +105,12 @@ class Stay(Event, frozen=True):
     node: str
 
 
+class RoomWithout(Event, frozen=True):
+    """The gang would fit without these nodes, if it started again."""
+
+    nodes: list[str]
+
+
 class SlotsWanted(Event, frozen=True):
     pass
 
@@ -119,7 +123,6 @@ class Place(Instruction, frozen=True):
     replica: int
     team: int
     shunned: list[str]
-    node: str | None = None  # If the policy has chosen it.
     may_share: bool = False
 
 

@@ -21,13 +21,7 @@ from drumline.runtime.tasks.remote import ActorClass
 from drumline.training import messages
 from drumline.training.checkpoints.saver import Saver
 from drumline.training.collectives.connect import Peer
-from drumline.training.collectives.relay.layout import (
-    Layout,
-    first_layout,
-    in_teams_of,
-    spans_machines,
-    teams_of,
-)
+from drumline.training.collectives.relay.layout import Layout, first_layout, teams_of
 from drumline.training.driver import generation_state
 from drumline.training.driver.generation_state import MemberExited, NoBetterCause
 from drumline.training.driver.replicas import messages as m
@@ -37,8 +31,6 @@ from drumline.training.driver.replicas.state import ReplicasState
 from drumline.training.driver.replicas.teams import Stage
 from drumline.training.driver.replicas.timing import AMPLE_SLOTS
 from drumline.training.driver.run_state import RunState
-from drumline.training.driver.shape.forecast import movable_size
-from drumline.training.driver.shape.steering import Steering
 from drumline.training.messages import FromMember, HandOver, Launch, Sender, SnapshotTaken
 from drumline.training.move_messages import AwaitRelays, HandedOver, LeftLoop, StateDigested
 from drumline.training.relay_messages import FromRelay, LeaseTerms, RelayLaunch, RelayOrder
@@ -47,11 +39,7 @@ LEADER_TIMEOUT_S = 5.0  # Training goes on while no controller leads, and a new 
 END_WAIT_S = 2.0  # For the last output of muted members.
 REPORTS_KEPT = 64  # Of a member that does not lead, to fill the gap if it comes to.
 _PRINTED_ONCE = "gang moved", "gang stays", "replica missing", "copy took over"
-_OF_THE_MOMENT = (
-    "gang stays",
-    "copy started",
-    "copy ended",
-)  # `status` shows these only while they hold.
+_OF_THE_MOMENT = "gang stays", "copy started", "copy ended"  # `status` shows these only while they hold.
 
 
 class Host(Protocol):
@@ -103,7 +91,7 @@ class Replicas:
     def __init__(self, host: Host, run: RunState, leases: Sequence[Lease]) -> None:
         self._host, self._run, self._session, self._first_leases = host, run, run.session, leases
         self._name = leases[0].pool
-        self._state = ReplicasState([], run.judge, False)
+        self.state = ReplicasState([], run.judge, False)
         self._crews: dict[int, Crew] = {}  # By id.
         self._peers: list[Peer] = []
         self._team_of: dict[int, int] = {}  # By rank.
@@ -113,13 +101,12 @@ class Replicas:
         self._relays: asyncio.Future[dict[int, str]] = asyncio.get_running_loop().create_future()
         self._lifting: dict[tuple[int, ...], asyncio.Task[None]] = {}  # Each team's latest, by its ranks.
         self._is_lent = self._shows_trouble = False
-        self.steering = Steering(run, leases)
         self._muted: set[str] = set()
         self._loan = f"generation {host.number} of {self._name}"
 
     @property
     def leaders(self) -> list[ActorHandle]:
-        return [each for team in self._state.teams for each in self._crews[team.leader.id].members]
+        return [each for team in self.state.teams for each in self._crews[team.leader.id].members]
 
     def ranks_by_node(self) -> Counter[str]:
         """With those of replicas."""
@@ -128,14 +115,6 @@ class Replicas:
 
     def node_of(self, sender: Sender) -> str:
         return self._nodes[sender.replica] if sender.replica else self._first_leases[sender.rank].node
-
-    def in_teams(self, peers: list[Peer]) -> list[Peer]:
-        """One host's members rather keep their direct links through shared memory."""
-        ranks, each = Counter(peer.node for peer in peers), max(lease.slots for lease in self._first_leases)
-        spare = [node.slots // each for node in self._session.nodes.values() if node.id not in ranks]
-        shares = not all(lease.slots for lease in self._first_leases)  # They divide the memory by team.
-        size = movable_size(max(ranks.values()), len(peers), spare)
-        return in_teams_of(size, peers) if spans_machines(peers) and not shares else peers
 
     def begin(self, members: Sequence[ActorHandle], peers: list[Peer], pids: Sequence[int | None]) -> None:
         """The first members have all started."""
@@ -148,13 +127,15 @@ class Replicas:
         unchecked = "with deterministic=False, the steps of new members cannot be checked"
         placed = [(ranks, self._first_leases[ranks[0]].node) for ranks in teams]
         obstacle = None if spec.member.deterministic else unchecked
-        self._state = ReplicasState(placed, self._run.judge, spec.replicas > 1, obstacle, self._run.policy)
+        # Ranks that share slots differ by their crowding, and have no free node to go to.
+        slow_teams = self._run.slow_teams if all(lease.slots for lease in self._first_leases) else None
+        self.state = ReplicasState(placed, self._run.judge, spec.replicas > 1, obstacle, slow_teams)
         ticking = self._host.tasks.spawn(self._tick())
         ticking.add_done_callback(lambda _: self._session.health.gang_nodes.pop(self, None))
 
     async def start_relays(self) -> dict[int, str] | None:
         """Those of the first replicas. Returns the address of each rank's, or None if one has been lost."""
-        crews = [self._crews[id] for id in range(len(self._state.teams))]
+        crews = [self._crews[id] for id in range(len(self.state.teams))]
         try:
             addresses = await self._start_relays(crews)
         except (ActorDiedError, LookupError):
@@ -173,11 +154,11 @@ class Replicas:
 
     def vacate(self, report: Vacating) -> None:
         draining = self._session.drains.nodes
-        for node in {team.leader.node for team in self._state.teams if team.must_leave} - draining:
+        for node in {team.leader.node for team in self.state.teams if team.must_leave} - draining:
             self.handle(m.Stay(node))
         for node in draining:
             self.handle(m.Leave(node, f"node {node} is draining"))
-        for team in self._state.teams:
+        for team in self.state.teams:
             if team.must_leave and team.refusal:
                 report.staying[self._name] = team.refusal
 
@@ -241,17 +222,14 @@ class Replicas:
     def on_progress(self, report: messages.MemberProgress) -> None:
         """A member's first report includes its set-up."""
         before, self._steps[report.sender] = self._steps.get(report.sender), report.step
-        crew = self._crew_of(report.sender)
-        steps = None if before is None else report.step - before
-        self.steering.on_progress(report, steps, crew is not None and self._leads(crew))
-        if steps is not None and crew:
+        if before is not None and (crew := self._crew_of(report.sender)):
             times = report.compute_s, report.data_s, report.queued_s
-            self.handle(m.Stepped(crew.id, steps, *times))
+            self.handle(m.Stepped(crew.id, report.step - before, *times))
 
     def handle(self, event: m.Event) -> None:
-        instructions = self._state.handle(event)
+        instructions = self.state.handle(event)
         if instructions or isinstance(event, m.Ticked | m.LoopEnded | m.Closing):
-            self._host.saver.hold(self._state.holds_checkpoints)
+            self._host.saver.hold(self.state.holds_checkpoints)
         for instruction in instructions:
             self._perform(instruction)
         if isinstance(event, m.LoopEnded) or any(isinstance(each, m.Drop | m.Lead) for each in instructions):
@@ -261,7 +239,7 @@ class Replicas:
     def _perform(self, instruction: m.Instruction) -> None:
         match instruction:
             case m.Place(id, team):
-                crew = self._crews[id] = Crew(id, self._state.teams[team].ranks, id, is_guarded=True)
+                crew = self._crews[id] = Crew(id, self.state.teams[team].ranks, id, is_guarded=True)
                 self._set_to(crew, self._place(crew, instruction))
             case m.StartRelays():
                 self._host.tasks.spawn(self._switch_to_relays())
@@ -290,7 +268,7 @@ class Replicas:
 
     async def _tick(self) -> None:
         while True:
-            self._session.health.gang_nodes[self] = {team.leader.node for team in self._state.teams}
+            self._session.health.gang_nodes[self] = {team.leader.node for team in self.state.teams}
             await asyncio.sleep(m.TICK_S)
             slots = sum(node.slots for node in self._session.nodes.values())
             is_tight = slots < AMPLE_SLOTS * len(self._first_leases) * self._run.spec.slots_per_worker
@@ -300,22 +278,22 @@ class Replicas:
                 epochs_left = 0 if self._run.inputs.is_making_rows else progress.epochs - progress.epoch - 1
             # A member that waits for rows from a slow link is not slow itself.
             lacks_rows = self._is_lent or self._session.slow_links.is_timing
-            self.handle(m.Ticked(self.steering.outlook(), lacks_rows, rows_need_slots, epochs_left))
-            seconds = (team.second for team in self._state.teams if team.second and team.second.node)
+            self.handle(m.Ticked(lacks_rows, rows_need_slots, epochs_left))
+            seconds = (team.second for team in self.state.teams if team.second and team.second.node)
             self._run.recorder.slow_steps.is_moving = any(each.stage < Stage.COUNTING for each in seconds)
-            if self._state.is_calm:
+            if self.state.is_calm:
                 self._forget_trouble()
 
     # Messages.
 
     def _crew_of(self, sender: Sender) -> Crew | None:
         """None if it has been dropped."""
-        replicas = self._state.teams[self._team_of[sender.rank]].replicas
+        replicas = self.state.teams[self._team_of[sender.rank]].replicas
         crews = (self._crews.get(replica.id) for replica in replicas)
         return next((crew for crew in crews if crew and crew.number == sender.replica), None)
 
     def _leads(self, crew: Crew) -> bool:
-        return self._state.teams[self._team_of[crew.ranks[0]]].leader.id == crew.id
+        return self.state.teams[self._team_of[crew.ranks[0]]].leader.id == crew.id
 
     def _on_relay(self, connection: Connection, message: FromRelay) -> None:
         if crew := self._crews.get(message.relay):
@@ -363,7 +341,7 @@ class Replicas:
         return answer
 
     def _pass_snapshots(self, rank: int) -> None:
-        used, unused = self._snapshots[rank].take(*self._state.teams[self._team_of[rank]].witnesses)
+        used, unused = self._snapshots[rank].take(*self.state.teams[self._team_of[rank]].witnesses)
         for taken in unused:
             self._host.saver.discard(taken)
         for taken in used:
@@ -385,8 +363,7 @@ class Replicas:
 
     async def _place(self, crew: Crew, place: m.Place, in_place_of: int | None = None) -> None:
         asked = admission(self._session, self._name, self._host.number, None, lent=False)
-        request = LeaseReplica(asked, crew.number, crew.ranks, place.shunned, in_place_of, place.node)
-        request.may_share = place.may_share
+        request = LeaseReplica(asked, crew.number, crew.ranks, place.shunned, in_place_of, place.may_share)
         crew.leases = await self._session.leader.call(request, LEADER_TIMEOUT_S)
         crew.node = self._nodes[crew.number] = crew.leases[0].node
         self._mute(crew, True)
@@ -403,7 +380,7 @@ class Replicas:
 
     async def _fence_twin(self, crew: Crew, digested: m.Digested) -> None:
         """The comparison makes this replica an heir, so its twin must live on a lease before that."""
-        twin = self._crews[self._state.teams[self._team_of[crew.ranks[0]]].leader.id]
+        twin = self._crews[self.state.teams[self._team_of[crew.ranks[0]]].leader.id]
         self._send_lease(twin, twin.fence.begin(crew.id, twin.pids))
         await twin.fence.is_held.wait()
         self.handle(digested)
@@ -450,8 +427,8 @@ class Replicas:
             self.handle(m.RelaysStarted(None))
 
     def _launch(self, crew: Crew) -> None:
-        assert self._state.layout
-        relay = self._state.layout.relays[crew.id].address
+        assert self.state.layout
+        relay = self.state.layout.relays[crew.id].address
         tickets = self._run.inputs.add_readers(crew.number, crew.ranks)
         # A peer's node names its team, and its host says whose cores it shares.
         peers = list(self._peers)
@@ -566,10 +543,7 @@ class Replicas:
 
     def _note(self, kind: str, text: str, slowness: dict[str, float]) -> None:
         self._session.leader.notify(NoteMove(self._session.caller, self._name, kind, text, slowness))
-        if kind.startswith("shape"):
-            self._run.progress.shape = text
-        else:
-            self._run.progress.move, self._shows_trouble = text, kind in _OF_THE_MOMENT
+        self._run.progress.move, self._shows_trouble = text, kind in _OF_THE_MOMENT
         if kind in _PRINTED_ONCE:
             self._run.warn_once(kind, text)
 

@@ -4,6 +4,7 @@ Events enter through `ReplicasState.handle`, which returns instructions for `per
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import count
 
 from drumline.errors import GangFailedError
@@ -15,17 +16,17 @@ from drumline.training.collectives.relay.team_end import MOST_BACKLOG_BYTES
 from drumline.training.driver.generation_state import DriverFailed, NoBetterCause
 from drumline.training.driver.replicas import messages as m
 from drumline.training.driver.replicas import timing
+from drumline.training.driver.replicas.slow_teams import SlowTeams
 from drumline.training.driver.replicas.teams import Replica, Stage, Team
 from drumline.training.driver.replicas.timing import Backoff, Times, in_ms
-from drumline.training.driver.shape import policy as p
-from drumline.training.driver.shape.forecast import Limits, Seat
-from drumline.training.driver.shape.spells import Spells
+from drumline.training.failures import SpreadError
 from drumline.training.guard_orders import APPENDING
 from drumline.training.messages import MemberCutOff, Sender
 from drumline.training.repeats import Differs, Judge, RepeatAgainError, Undecided, some_of
 
 LONGEST_TRIAL_S = 600.0
-CALM_S = 15.0
+CALM_S, FRESH_S = 15.0, 1.0
+MOST_RACING = 1 / 4  # Of the teams, since a new replica's fetching slows the others.
 # A missed result is a doubt at first. It is certain once a silent link would have been reported.
 STRANDED_S, SURELY_STRANDED_S = 1.0, 6.0
 SAME_STATE = "new members had the same state"
@@ -45,20 +46,27 @@ class ReplicasState:
         judge: Judge,
         keeps_replicas: bool,
         obstacle: str | None = None,
-        policy: p.Policy | None = None,
+        slow_teams: SlowTeams | None = None,
     ) -> None:
-        """`teams` has each one's ranks and node. With an `obstacle`, it only says why the gang stays."""
+        """`teams` has each one's ranks and node. With an `obstacle`, it only says why the gang stays.
+
+        Without `slow_teams`, no node is left for being slow.
+        """
         wait_s = timing.FIRST_REPLICA_WAIT_S if keeps_replicas else timing.FIRST_WAIT_S
         self.teams = [
             Team(ranks, Replica(id, node, Stage.COUNTING, holds_appends=False), Backoff(wait_s))
             for id, (ranks, node) in enumerate(teams)
         ]
         self.layout: Layout | None = None
+        self.restart: SpreadError | None = None  # Why the gang should save and start again.
         self._team_of = dict(enumerate(self.teams))  # By the id of each replica that has not been dropped.
         self._judge, self._keeps_replicas, self._obstacle = judge, keeps_replicas, obstacle
-        self._ids, self._policy = count(len(teams)), policy or p.Policy(Limits())
+        self._ids, self._slow = count(len(teams)), slow_teams or SlowTeams()
+        self._slow.begin()
+        self._leaves_slow_nodes = bool(slow_teams) and not keeps_replicas
+        self._checks = Backoff(timing.CHECK_AGAIN_S)
         self._shunned: dict[str, float] = {}  # Until when.
-        self._now_s = self._no_room_until_s = self._waited_s = self._troubled_s = 0.0
+        self._now_s = self._no_room_until_s = self._refused_s = self._waited_s = self._troubled_s = 0.0
         self._received = 0  # By the relay that is furthest ahead.
         self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
@@ -77,6 +85,13 @@ class ReplicasState:
         """Whether no node has been slow, or had to be left, for a while."""
         return self._now_s - self._troubled_s > CALM_S
 
+    def nodes_to_restart_without(self) -> list[str]:
+        """There are none unless a slow team has found no node with room for it."""
+        due = {} if self._is_ending else self._slow.due(self.teams)
+        if any(team.second for team in self.teams) or all(team.refusal != TOO_FEW_SLOTS for team in due):
+            return []
+        return [*(team.leader.node for team in due), *self._shunned_now()]
+
     def new_id(self) -> int:
         """For a relay, or for a second set of members."""
         return next(self._ids)
@@ -90,6 +105,8 @@ class ReplicasState:
                 self._on_relays(layout)
             case m.Closing():
                 self._is_closing = self._is_ending = True
+            case m.RoomWithout(nodes) if nodes == self.nodes_to_restart_without():
+                self._leave_by_restart(nodes)
             case m.Leave(node, reason):
                 self._leave(node, reason)
             case m.Stay(node):
@@ -159,47 +176,46 @@ class ReplicasState:
             self._troubled_s = self._now_s
         are_timed = not (tick.lacks_rows or any(team.waiting for team in self.teams))
         if self._is_ending:
-            self._policy.restart_for = ""
+            self.restart = None
         if self._is_ending or not self._has_stepped:
             return
         has_room = are_timed and self._now_s >= self._no_room_until_s
-        alone = [team for team in self.teams if has_room and not team.second]
-        free = [team for team in alone if self._now_s >= team.backoff.until_s]
+        free = [t for t in self.teams if has_room and not t.second and self._now_s >= t.backoff.until_s]
         for team in free:
             if (self._keeps_replicas and not tick.rows_need_slots) or team.must_leave:
                 self._add(team)
-        if tick.outlook and not self._keeps_replicas:
-            seen = p.Teams(
-                {index: team.leader.times for index, team in enumerate(self.teams)},
-                [self.teams.index(team) for team in free if not (team.second or team.must_leave)],
-                [team.is_mild for team in self.teams if team.second],
-                are_timed,
-                self._spans_machines,
-                tick.rows_need_slots,
-                [self.teams.index(team) for team in alone if team not in free and not team.must_leave],
-            )
-            self._follow(tick.outlook, seen)
+        if self._leaves_slow_nodes and not self.restart:
+            if not are_timed:
+                self._slow.interrupt()
+            self._slow.tick(self.teams, self._spans_machines)
+            self._replace_slow([team for team in free if not (team.second or team.must_leave)])
 
-    def _follow(self, outlook: p.Outlook, seen: p.Teams) -> None:
-        taken = {team.second.node for team in self.teams if team.second}
-        if shunned := taken.union(self._shunned_now()) - {team.leader.node for team in self.teams}:
-            offers = {node: offer for node, offer in outlook.offers.items() if node not in shunned}
-            outlook = outlook._replace(offers=offers)
-        seats = [Seat(team.leader.node, len(team.ranks)) for team in self.teams]
-        for order in self._policy.look(outlook, seats, seen):
-            match order:
-                case p.Replace(index, node, cause, slowness, is_mild):
-                    team, self._troubled_s = self.teams[index], self._now_s
-                    if self._now_s < team.backoff.until_s:  # The case is a new one.
-                        team.backoff = Backoff(team.backoff.first_s)
-                    team.cause, team.slowness, team.is_mild = cause, slowness, is_mild
-                    self._add(team, node) if node else self._stay(team, TOO_FEW_SLOTS)
-                case p.Check(cause):
-                    team = self.teams[0]
-                    team.cause, team.is_mild, team.is_checked_only = cause, True, True
-                    self._add(team)
-                case p.Tell(kind, text):
-                    self._out.append(m.Note(kind, text))
+    def _replace_slow(self, free: Sequence[Team]) -> None:
+        due = self._slow.due(self.teams)
+        most = max(int(len(self.teams) * MOST_RACING), 1) - sum(bool(team.second) for team in self.teams)
+        for team in [team for team in due if team in free][: max(most, 0)]:
+            team.cause, team.slowness = f"node {team.leader.node} is slow, with {due[team]}", due[team].times
+            self._troubled_s = self._now_s
+            self._add(team)
+
+    def _leave_by_restart(self, nodes: list[str]) -> None:
+        """A restart has no way back, so a replica must first show that new members get the same state."""
+        due = self._slow.due(self.teams)
+        worst, slow = next(each for each in due.items() if each[0].refusal == TOO_FEW_SLOTS)
+        cause = f"node {worst.leader.node} is slow, with {slow}"
+        if not self._slow.is_checked and (self._now_s < self._checks.until_s or self.teams[0].must_leave):
+            return
+        if self._now_s > self._refused_s + FRESH_S:  # A node with room for the team may have come since.
+            self._add(worst)
+        elif self._slow.is_checked:
+            self.restart = SpreadError(f"it moves to other nodes, because {cause}", slow_nodes=nodes)
+            for team, slow in due.items():
+                team.slowness = slow.times
+                self._slow.note_try(team, is_last=True)
+        else:
+            self._checks.begin(self._now_s)
+            self.teams[0].cause, self.teams[0].is_checked_only = cause, True
+            self._add(self.teams[0])
 
     def _leave(self, node: str, reason: str) -> None:
         """The controller places no replica on that node."""
@@ -207,17 +223,18 @@ class ReplicasState:
             if team.second and team.second.node == node and team.second.stage is not Stage.RETIRING:
                 self._drop(team, team.second, reason)
             if team.leader.node == node and not team.must_leave:
-                team.must_leave, team.cause, team.slowness, team.is_mild = True, reason, 1, False
+                team.must_leave, team.cause, team.slowness = True, reason, 1
                 team.refusal, team.backoff = "", Backoff(team.backoff.first_s)
 
-    def _add(self, team: Team, node: str | None = None) -> None:
+    def _add(self, team: Team) -> None:
         if self._obstacle:
             return self._stay(team, self._obstacle)
         team.second = replica = Replica(self.new_id(), since_s=self._now_s, heard_s=self._now_s)
         self._team_of[replica.id] = team
         left = [each.leader.node for each in self.teams if each.second and each.cause]
+        left += (each.leader.node for each in self._slow.due(self.teams))
         shunned = [] if team.must_leave or team.is_checked_only else [*self._shunned_now(), *left]
-        self._out.append(m.Place(replica.id, self.teams.index(team), shunned, node, team.is_checked_only))
+        self._out.append(m.Place(replica.id, self.teams.index(team), shunned, team.is_checked_only))
 
     def _shunned_now(self) -> list[str]:
         return [node for node, until in self._shunned.items() if until > self._now_s]
@@ -234,13 +251,10 @@ class ReplicasState:
             self._out.append(m.StartRelays())
 
     def _on_refused(self, team: Team, replica: Replica, reason: str) -> None:
-        """A mild case gives its slots to one that is grave."""
-        for other in () if team.is_mild else self.teams:
-            if other.is_mild and other.second and other.second.stage < Stage.RELIEVING:
-                self._drop(other, other.second, f"its new node is needed for {team}")
-                break
-        self._no_room_until_s = self._now_s + timing.NO_ROOM_WAIT_S
+        self._refused_s, self._no_room_until_s = self._now_s, self._now_s + timing.NO_ROOM_WAIT_S
+        backoff = replace(team.backoff, until_s=self._no_room_until_s + m.TICK_S)  # Other teams ask first.
         self._drop(team, replica, reason)
+        team.backoff = backoff  # Asking costs nothing, so the wait does not grow.
 
     def _on_relays(self, layout: Layout | None) -> None:
         if not layout:
@@ -250,7 +264,7 @@ class ReplicasState:
                     self._drop(team, team.second, self._obstacle)
             return
         self.layout, self._spans_machines = layout, not self._wants_relays
-        self._policy.spells = Spells()  # Its times were of steps, and are now of calls.
+        self._slow.interrupt()  # Its times were of steps, and are now of calls.
         for team in self.teams:
             team.leader.address, team.leader.heard_s = layout.relays[team.leader.id].address, self._now_s
             if team.second and team.second.node:
@@ -287,10 +301,10 @@ class ReplicasState:
                     text = f"replicates {team} again, to see whether {some_of(names)} differ every time"
                     self._out += m.Note("copy started", text), m.TryAgain(replica.id, self.new_id())
                 case _ if team.is_checked_only:
-                    self._policy.is_checked = True
+                    self._slow.is_checked = True
                     self._drop(team, replica, SAME_STATE)
                 case _:
-                    self._policy.is_checked |= team is self.teams[0]
+                    self._slow.is_checked |= team is self.teams[0]
                     self._enter(replica, Stage.CATCHING_UP)
                     team.refusal, team.unchecked_until_s = "", 0
                     self._measure(team)
@@ -436,7 +450,8 @@ class ReplicasState:
         elif replica.is_trusted and self._is_silent(leader) and not self._is_silent(replica):
             self._drop(team, leader, f"node {leader.node} fell silent", is_shunned=True)
         elif seconds > LONGEST_TRIAL_S or (replica.progress.version >= 0 and self._is_silent(replica)):
-            self._drop(team, replica, f"new members made no progress on node {replica.node}", is_shunned=True)
+            reason = f"new members made no progress on node {replica.node}"
+            self._drop(team, replica, reason, is_shunned=not team.is_checked_only)  # It may lack slots there.
         elif replica.stage is Stage.CATCHING_UP and seconds >= timing.RACE_S and not replica.is_level:
             self._catch_up(team, replica, may_wait)
         elif replica.stage is Stage.RACING:
@@ -453,7 +468,7 @@ class ReplicasState:
             self._step_s(replica, old),
         )
         lacks_rows = self._lacks_rows(team, replica)
-        is_urgent = team.must_leave or not (self._keeps_replicas or team.is_mild)
+        is_urgent = team.must_leave or not self._keeps_replicas
         within_s = timing.LONGEST_CATCHING_UP_S if is_urgent else timing.LONGEST_UNHURRIED_S
         is_near_pace = new.own <= timing.NEAR_PACE * step_s and (team.must_leave or not lacks_rows)
         is_fit = is_near_pace and (self._keeps_replicas or new.own <= (1 - timing.LEAST_GAIN) * old.own)
@@ -497,6 +512,7 @@ class ReplicasState:
         if team.must_leave or (outcome and outcome[0]):
             if outcome and not team.must_leave:
                 team.cause += f". They now take {in_ms(outcome[2])}"
+                self._slow.note_try(team)
             self._enter(replica, Stage.RELIEVING)
         elif outcome and self._keeps_rows and self._lacks_rows(team, replica):
             replica.is_warm = False
@@ -507,8 +523,12 @@ class ReplicasState:
 
     def _lose_race(self, team: Team, replica: Replica, old_s: float, new_s: float) -> None:
         reason = f"a turn took {in_ms(new_s)} on node {replica.node}, against {in_ms(old_s)}"
+        if not self._keeps_replicas:
+            self._slow.note_try(team)
+            # The controller then offers other nodes first.
+            slowness = {replica.node: max(team.slowness * new_s / (old_s or new_s or 1), 1)}
+            self._out.append(m.Note("copy ended", f"ends its new replica of {team}", slowness))
         self._drop(team, replica, reason, is_shunned=self._keeps_replicas)
-        self._policy.on_race_lost(self.teams.index(team), replica.node, new_s / (old_s or new_s or 1))
 
     def _take_over(self, team: Team, replica: Replica) -> None:
         old = team.leader
@@ -601,7 +621,7 @@ class ReplicasState:
         if team.is_checked_only:
             if reason != SAME_STATE and not (team.must_leave or self._is_ending):
                 text = f"stays, although {team.cause}, since a restart could change its result: {reason}"
-                self._out.append(m.Note("shape kept", text))
+                self._out.append(m.Note("gang stays", text))
             team.cause, team.is_checked_only = team.cause * team.must_leave, False
             return
         if was_counted:
@@ -612,10 +632,9 @@ class ReplicasState:
             return
         if self._keeps_replicas:
             self._out.append(m.Note("replica missing", f"has no replica of {team}: {reason}"))
-        elif not team.is_mild:
-            self._out.append(m.Note("gang stays", f"stays where it is, although {team.cause}: {reason}"))
-        elif team.second and team.second.node:
-            self._out.append(m.Note("copy ended", f"keeps {team} on node {team.leader.node}: {reason}"))
+        else:
+            text = f"stays where it is, although {team.cause}: {reason}"
+            self._out.append(m.Note("gang stays", text))
 
     def _enter(self, replica: Replica, stage: Stage) -> None:
         replica.stage, replica.since_s = stage, self._now_s

@@ -99,7 +99,6 @@ class Team:
     asked_for: Replica | None = None  # The leader has yet to answer an order to hand over to this replica.
     cause: str = ""  # Why the leader is to be replaced.
     slowness: float = 1
-    is_mild: bool = False  # Then a failure to replace it is not worth telling the user.
     is_checked_only: bool = False  # Its new replica ends once it has been compared.
     must_leave: bool = False
     refusal: str = ""  # Why its last new replica came to nothing.
