@@ -1,8 +1,13 @@
 """One digest of all that a helper would be sent. A fork that has the member's computes a piece as it does."""
 
 import io
+import os
 import pickle
-from collections.abc import Collection
+import sys
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from contextvars import Context, copy_context
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -10,9 +15,10 @@ from xxhash import xxh3_64_intdigest
 
 from drumline.training.member.carried.kinds import Kind, kind_of
 from drumline.training.member.carried.marks import leaves_of
-from drumline.training.member.map_reduce import memory
+from drumline.training.member.lockstep.glance import Glance, behind_contents, behind_reader
+from drumline.training.member.map_reduce import libraries, memory
 from drumline.training.member.map_reduce.memory import Span, UnmirroredError
-from drumline.training.member.map_reduce.mirror import TOO_MUCH, Mirror, _Pickler
+from drumline.training.member.map_reduce.mirror import TOO_MUCH, Mirror, _are_same, _Pickler
 
 
 class Fingerprint(Mirror):
@@ -22,7 +28,15 @@ class Fingerprint(Mirror):
         leaves = [leaf for name, leaf in leaves_of({}, {"fn": fn}).items() if name in scratch]
         self._slots = [leaf.slot for leaf in leaves if leaf.slot]
         self._scratch_keys: dict[int, set[Any]] = {}  # By holder.
+        self._glanced: dict[int, list[Any]] = {}  # Likewise.
         super().__init__(fn, most_bytes)
+        self._choose_glanced()
+        behind = [behind_reader(each) for each in self._fixed]
+        # PyTorch's settings and tensors, and what is pickled, show only to the whole check.
+        has_more = self._opaque or self._marks != [libraries.settings] or "torch" in sys.modules
+        self._can_be_still = None not in behind and not has_more
+        self._still_objects = [vars(os.environ)["_data"], *zip(self._typed), *chain(*filter(None, behind))]
+        self._still: tuple[Glance, Context, str] | None = None
         gaps = memory.merged(memory.span_of(each) for each, _ in leaves if _fills_its_span(each))
         spans = [(start, start + len(data)) for start, data in self._regions.all]
         self._read = [memory.bytes_at(each) for each in _without(spans, gaps)]
@@ -32,18 +46,37 @@ class Fingerprint(Mirror):
 
     def digest(self, fn: Any, call: bytes) -> int:
         """Raises `UnmirroredError` for a change that it cannot show."""
-        moved, changed = self._check_unchanged(), {}
-        for index, held in self._changes():
-            keys, at_fork = self._scratch_keys.get(index, ()), self._holders[index].at_fork
-            now, then = ([each for each in both.items() if each[0] not in keys] for both in (held, at_fork))
-            if len(now) != len(then) or any(a is not c or b is not d for (a, b), (c, d) in zip(now, then)):  # noqa: B905
-                changed[index] = now
+        moved, changed = [] if self._is_still() else self._check_and_glance(), {}
+        if not self._glance.is_same():
+            self._choose_glanced()
+        for index in self._unglanced:
+            if (held := self._changed(index)) is not None:
+                changed[index] = list(held.items())
         digest = xxh3_64_intdigest(call)
         if changed or moved or fn is not self._fn:
             digest = xxh3_64_intdigest(self._pickled((fn, changed, moved)), digest)
         for data in self._read:
             digest = xxh3_64_intdigest(data, digest)  # type: ignore[arg-type]
         return digest
+
+    def _is_still(self) -> bool:
+        """True only if the whole check would pass again. NumPy keeps its settings in the context."""
+        if not self._still:
+            return False
+        glance, context, folder = self._still
+        try:
+            is_same = glance.is_same() and copy_context() == context and os.getcwd() == folder
+        except Exception:  # A variable of the user's may be hard to compare.
+            return False
+        return is_same and self._memory_now() == self._memory
+
+    def _check_and_glance(self) -> list[tuple[Any, Any]]:
+        still = None
+        if self._can_be_still:
+            with suppress(OSError):  # The folder has gone.
+                still = Glance(self._still_objects), copy_context(), os.getcwd()
+        moved, self._still = self._check_unchanged(), still
+        return moved
 
     def _pickled(self, changes: object) -> bytes:
         try:
@@ -52,9 +85,28 @@ class Fingerprint(Mirror):
             raise UnmirroredError(TOO_MUCH) from error
         return file.getvalue()
 
+    def _changed(self, index: int) -> dict[Any, Any] | None:
+        """What that holder has now, unless it had that at the fork."""
+        (read, _, then, parts), keys = self._holders[index], self._scratch_keys.get(index, ())
+        if _holds(now := read(), parts):
+            return None
+        now, then = ({key: each[key] for key in each if key not in keys} for each in (now, then))
+        return None if _holds(now, (*then, *then.values())) else now
+
+    def _choose_glanced(self) -> None:
+        """A holder that has once changed is read in full from then on."""
+        holders, count = self._holders, -1
+        while count != (count := len(self._glanced)):  # They are read last, in case a thread changes one.
+            self._glance = Glance(chain.from_iterable(self._glanced.values()))
+            same = (index for index in self._glanced if _holds(holders[index].read(), holders[index].parts))
+            self._glanced = {index: self._glanced[index] for index in same}
+        self._unglanced = [index for index in range(len(holders)) if index not in self._glanced]
+
     def _hold(self, obj: Any, kind: Kind) -> None:
         if keys := {key for holder, key in self._slots if holder is obj}:
             self._scratch_keys[len(self._holders)] = keys
+        if objects := behind_contents(obj, kind):
+            self._glanced[len(self._holders)] = objects
         super()._hold(obj, kind)
 
 
@@ -75,6 +127,10 @@ class _ByValue(_Pickler):
             raise UnmirroredError(TOO_MUCH)
         data: Any = memory.bytes_at(span) if span[1] else b""
         return reduced[0], (cls, xxh3_64_intdigest(data), layout[:3]), *reduced[2:]
+
+
+def _holds(held: Mapping[Any, Any], parts: tuple[Any, ...]) -> bool:
+    return _are_same((*held, *held.values()), parts)
 
 
 def _fills_its_span(value: Any) -> bool:

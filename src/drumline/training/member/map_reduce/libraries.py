@@ -102,8 +102,8 @@ def readers_of_names(reached: list[Any]) -> list[Callable[[], list[Any]]]:
         if is_class and owner.__flags__ & _IMMUTABLE_TYPE:
             continue
         used = [name for name in vars(owner) if name in names and not name.startswith("__")]
-        readers[id(owner)] = partial(_values_of, vars(owner), None if is_class or owner is layers else used)
-        named = _values_of(vars(owner), used)
+        readers[id(owner)] = partial(values_of, vars(owner), None if is_class or owner is layers else used)
+        named = values_of(vars(owner), used)
         owners += owner.__mro__ if is_class else [v for v in named if issubclass(type(v), ModuleType | type)]
         if any(
             is_users(_module_of(each)) for each in readers[id(owner)]() if kind_of(each) == "attributes"
@@ -112,7 +112,7 @@ def readers_of_names(reached: list[Any]) -> list[Callable[[], list[Any]]]:
     return list(readers.values())
 
 
-def _values_of(namespace: Mapping[str, Any], names: list[str] | None) -> list[Any]:
+def values_of(namespace: Mapping[str, Any], names: list[str] | None) -> list[Any]:
     return list(namespace.values() if names is None else map(namespace.get, names))
 
 
