@@ -236,13 +236,32 @@ def test_a_fork_that_fails_in_mid_piece_costs_only_time(clean, trouble):
 def test_a_fork_that_falls_behind_is_replaced(clean):
     def each_step(gang, _):
         def stop():
-            if gang.step == 4 and not is_fork():
+            if gang.step == 4 and is_fork():
+                time.sleep(999)
+            elif gang.step == 4:
                 os.kill(gang._parts.pieces.lockstep.band.forks._processes[0].pid, signal.SIGSTOP)
 
         return stop
 
     weights, counts = train(each_step=each_step, every=8)
     assert (weights, counts.starts) == (clean, 2) and counts.turns > 2 * STEPS - 15, counts.obstacle
+
+
+def test_a_fork_that_wakes_after_an_epochs_checks_still_gets_its_sum(clean):
+    def each_step(gang, _):
+        relay, lockstep = gang._group.exchange, gang._parts.pieces.lockstep
+        overhear = relay.overhear
+
+        def late(*arguments):
+            if gang.step == STEPS - 1:
+                lockstep.band.forks.desk.await_call(lockstep.band.shelved + STEPS - 3)
+            return overhear(*arguments)
+
+        relay.overhear = late
+        return int
+
+    weights, counts = train(each_step=each_step)
+    assert (weights, counts.turns) == (clean, 2 * STEPS - 3), counts.obstacle
 
 
 @pytest.mark.parametrize("is_new", [False, True])

@@ -45,7 +45,7 @@ _HARMLESS = {
 # These pass only if that argument has one of those values. Other advice can punch a hole into a file.
 _ONLY_WITH = {"madvise": (2, (mmap.MADV_DONTNEED, mmap.MADV_HUGEPAGE)), "sched_setaffinity": (0, (0,))}
 _FATAL = signal.SIGSYS, signal.SIGSEGV, signal.SIGBUS, signal.SIGXFSZ
-_SINK_BYTES = 2**24
+_SINK_BYTES, _PR_SET_THP_DISABLE = 2**24, 41
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -56,6 +56,7 @@ class Confinement:
         self._sink = linux.memfd_create("drumline-sink")
         linux.replace_descriptors(self._sink, but)
         linux.become_spare()
+        _libc.prctl(_PR_SET_THP_DISABLE, *map(ctypes.c_ulong, (1, 0, 0, 0)))  # So a fault is one page.
         for line in Path("/proc/self/maps").read_bytes().splitlines():
             span, rights = line.split()[:2]
             if rights.endswith(b"s") and b"w" in rights:

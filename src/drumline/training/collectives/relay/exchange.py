@@ -11,7 +11,7 @@ from drumline.rpc.frames import ConnectionLostError
 from drumline.training.collectives.connect import Listener, dial_peer, receive_descriptors
 from drumline.training.collectives.exchange import ADD_WORDS, Array, Combiner
 from drumline.training.collectives.link import Link
-from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
+from drumline.training.collectives.relay.board import RESULTS_KEPT, SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.frames import Bytes
 from drumline.training.collectives.stamp import mismatch
 
@@ -91,10 +91,10 @@ class RelayExchange:
         self.begin_at(self.call + 1)
         return note, result
 
-    def overhear(self, call: int, spin_s: float) -> tuple[bytes, Bytes]:
-        """A call's stamp and result, for a fork. The relay does not wait for it, so they may be a later's."""
-        note, result = self._board.await_result(call, spin_s)
-        return note.stamp, result.copy()
+    def overhear(self, call: int, size: int, spin_s: float) -> Bytes:
+        """A call's result, for a fork. The relay does not wait for that, so it may be a later call's."""
+        self._board.await_result(call, spin_s)
+        return self._board.results[call % RESULTS_KEPT][:size].copy()
 
     def mismatch(self, own: bytes, theirs: bytes) -> Error:
         return mismatch(self._rank, own, self._team[self._member - 1], theirs)

@@ -4,10 +4,12 @@ import mmap
 import os
 
 from drumline.training.collectives import _atomics
-from drumline.training.collectives.pieces import SHELVES, Shelf
+from drumline.training.collectives.exchange import Array
+from drumline.training.collectives.pieces import MOST_RESULT_BYTES, SHELVES, Shelf
 
 _LINE = 16  # Of words.
-_SHELVED, _OPENED, _BATCHES_AT, _SEATS_AT = 0, _LINE, 2 * _LINE, (2 + SHELVES) * _LINE
+_SHELVED, _OPENED, _SUMMED, _BATCHES_AT = range(0, 4 * _LINE, _LINE)
+_SEATS_AT = _BATCHES_AT + SHELVES * _LINE
 _EPOCH, _INDEX, _ROWS, _CALL = range(4)  # In a batch's line.
 _REACHED, _STATE = range(2)  # In a seat's.
 
@@ -20,9 +22,10 @@ class Desk:
     """A turn is one batch and its call. They count from 1, in which the forks begin."""
 
     def __init__(self, fd: int, forks: int) -> None:
-        os.ftruncate(fd, size := 8 * (_SEATS_AT + forks * _LINE))
+        self._sums_at = 8 * (_SEATS_AT + forks * _LINE)
+        os.ftruncate(fd, size := self._sums_at + SHELVES * MOST_RESULT_BYTES)
         self._memory = mmap.mmap(fd, size)
-        self._words = memoryview(self._memory).cast("Q")
+        self._words = memoryview(self._memory)[: self._sums_at].cast("Q")
         self._reached = self._words[_SEATS_AT + _REACHED :: _LINE]
         self._states = self._words[_SEATS_AT + _STATE :: _LINE]
 
@@ -48,6 +51,12 @@ class Desk:
         shown = zip(self._reached, self._states, strict=True)
         return all(theirs == state for reached, theirs in shown if reached >= turn)
 
+    def keep_sum(self, turn: int, total: Array) -> None:
+        """Before any further call, after a few of which the relay no longer has it."""
+        at = self._sum_at(turn)
+        self._memory[at : at + total.nbytes] = total  # type: ignore[call-overload]
+        _atomics.store(self._memory, 8 * _SUMMED, turn)
+
     # A fork's side.
 
     def await_batch(self, turn: int) -> tuple[int, int, int]:
@@ -64,6 +73,15 @@ class Desk:
     def await_call(self, turn: int) -> int:
         _atomics.wait_until(self._memory, 8 * _OPENED, turn, 0)
         return self._words[_line_of(turn) + _CALL]
+
+    def kept_sum(self, turn: int, size: int) -> bytearray | None:
+        """None if the member has yet to keep it."""
+        if _atomics.add(self._memory, 8 * _SUMMED, 0) < turn:
+            return None
+        return bytearray(self._memory[(at := self._sum_at(turn)) : at + size])
+
+    def _sum_at(self, turn: int) -> int:
+        return self._sums_at + turn % SHELVES * MOST_RESULT_BYTES
 
 
 def _line_of(turn: int) -> int:

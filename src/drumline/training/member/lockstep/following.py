@@ -5,9 +5,10 @@ import os
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
+import numpy as np
+
 from drumline.training.collectives.exchange import Array
 from drumline.training.collectives.relay.exchange import RelayExchange
-from drumline.training.collectives.stamp import POSITION, Call
 from drumline.training.member.lockstep.desk import shelf_of
 from drumline.training.member.lockstep.forks import Seat
 from drumline.training.member.lockstep.leading import Band
@@ -50,11 +51,13 @@ class Follower:
         self._parts.reporter.metrics.clear()
         if seat.confinement.has_outgrown():
             _leave()
+        dtype, shape = self._band.result
+        size = math.prod(shape) * dtype.itemsize
         waiting.bind_to_own_core(1 + seat.number)
-        stamp, total = self._relay.overhear(seat.desk.await_call(turn), waiting.spin_s)
+        total = self._relay.overhear(seat.desk.await_call(turn), size, waiting.spin_s)
         waiting.unbind()
-        _, dtype, shape, _ = Call.unpack(stamp[POSITION.size :])
-        return total.view(dtype).reshape(shape)
+        kept = seat.desk.kept_sum(turn, size)  # If there is one, the relay may have gone on.
+        return (total.view(dtype) if kept is None else np.frombuffer(kept, dtype)).reshape(shape)
 
     def _collective(self, call: Any, *arguments: Any) -> Any:
         if call is self._parts.pieces and arguments[1] is self._batch is not None:

@@ -5,7 +5,11 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic, thread_time
+from typing import Any
 
+import numpy as np
+
+from drumline.training.collectives.exchange import Array
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import MOST_PIECES, Form, cut
 from drumline.training.collectives.relay.exchange import RelayExchange
@@ -34,6 +38,7 @@ class Band:
     forks: Forks
     fingerprint: Fingerprint
     form: Form
+    result: tuple[np.dtype[Any], tuple[int, ...]]  # Its type and shape.
     scratch: frozenset[str]
     pays_at: float = math.inf
     shelved: int = 0  # The last turn that has its rows.
@@ -59,6 +64,7 @@ class Lockstep:
         self.obstacle = ""  # Why they last had to end.
         self._group, self.loop, self._failures = group, loop, 0
         self._call_ended_s, self._least_loop_s = -math.inf, math.inf  # In processor time.
+        self._result: tuple[np.dtype[Any], tuple[int, ...]]  # Of the last call.
         self._forever = contextlib.ExitStack()
 
     def shelve(self, place: tuple[int, int], batch: Rows, rows: int, form: Form) -> bool:
@@ -86,8 +92,15 @@ class Lockstep:
         loop_s, self._least_loop_s = self._least_loop_s, math.inf
         return loop_s < MOST_LOOP_S
 
-    def note_call_end(self) -> None:
-        self._call_ended_s = thread_time()
+    def end_call(self, total: Array) -> None:
+        """One on the loader's batch."""
+        self._result = total.dtype, total.shape
+        if self.band and self.band.result != self._result:
+            self.end("the result has another shape or type")
+        if self.band:
+            self.band.forks.desk.keep_sum(self.band.called, total)
+        else:
+            self._call_ended_s = thread_time()
 
     def start(
         self, work: Work, found: Findings, place: tuple[int, int], batch: Rows, rows: int, slots: int
@@ -102,7 +115,8 @@ class Lockstep:
             stack.enter_context(one_thread())
             try:
                 fingerprint = Fingerprint(work.fn, most_bytes, scratch)
-                band = self.band = Band(Forks(self._group, count), fingerprint, work.task.form, scratch)
+                forks = Forks(self._group, count)
+                band = self.band = Band(forks, fingerprint, work.task.form, self._result, scratch)
                 band.shelve(place, batch, rows)
                 with self.loop.seeds:  # Python seeds its generator anew in a child.
                     seat = band.forks.start()

@@ -201,8 +201,8 @@ class MapReduce:
                 loop.try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
-        if self.slots > 1 and not lockstep.band:
-            lockstep.note_call_end()
+        if self.slots > 1 and digest is not None:
+            lockstep.end_call(result)
         return result
 
     def as_fork(self, fn: Function, batch: Rows, piece_rows: int, place: Place) -> Array:
