@@ -91,7 +91,7 @@ def test_a_relay_keeps_the_link_of_a_late_hub_that_it_has_not_heard_of():
     team.use({0: addresses[0], 6: "a quicker hub"}, set())
     hub.use(addresses, {0})
     hub.send(0, Header(Kind.TURN, 1, 0), NO_BYTES)
-    wait_for(lambda: poller.run_once(0.01) or frames or reports)
+    wait_for(lambda: poller.call_back(poller.epoll.poll(0.01)) or frames or reports)
     assert (len(frames), reports) == (1, [])
     team.close()
     hub.close()

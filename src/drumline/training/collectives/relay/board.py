@@ -11,13 +11,15 @@ import numpy as np
 
 from drumline.system import linux
 from drumline.training.collectives import _atomics
+from drumline.training.collectives.relay import _turns
 from drumline.training.collectives.relay.frames import STAMP_BYTES, Bytes
 from drumline.training.collectives.relay.spill import Spilled
 
 SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used takes memory.
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
+MOST_BYTES_ON_OWN_CORE = 2**18  # With more, the relay would keep a member from work that it overlaps.
 _LINE = 128
-_OFFERED, _DELIVERED, _LINES_AT = 0, _LINE, 2 * _LINE
+_OFFERED, _DELIVERED, _SLEEPER, _LINES_AT = range(0, 4 * _LINE, _LINE)
 _STATE = 8  # In a member's line: twice the calls that it has offered in, and one more while it offers.
 _NOTE = struct.Struct(f"<qqBBB{STAMP_BYTES}s")
 
@@ -53,6 +55,7 @@ class Board:
         self.results: list[Bytes] = list(vectors[members:])
         self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)
         self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
+        self.sleeper = memoryview(self._memory)[_SLEEPER:].cast("i")  # [0] is the relay's thread, or 0 if awake.
 
     @classmethod
     def create(cls, members: int) -> Self:
@@ -82,7 +85,8 @@ class Board:
         """The slot has been filled."""
         _NOTE.pack_into(self._memory, self._notes_at + member * _LINE, *note)
         if _atomics.add(self._memory, _OFFERED, 1) % self.members == 0:
-            os.eventfd_write(self.bell, 1)
+            # An idle core is slow to wake, and this one is about to be idle.
+            _turns.ring(self.bell, self.sleeper[0] if note.size <= MOST_BYTES_ON_OWN_CORE else 0)
         _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * note.call + 2)
 
     def await_result(self, call: int, spin_s: float) -> tuple[Note, Bytes]:

@@ -1,7 +1,9 @@
 """A relay's event loop, which joins its links, its work as a hub and its work for its members."""
 
 import contextlib
+import os
 import socket
+import threading
 import time
 from collections import deque
 from collections.abc import Callable
@@ -40,7 +42,8 @@ class Relay:
         self._to_itself: deque[tuple[Header, memoryview]] = deque()
         self._hub = Hub(layout, trees := Trees(layout.teams), self._send, tell)
         self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
-        self.poller.add(self.team.board.bell, self.team.on_offers)
+        self.poller.add(self.team.board.bell, self._on_bell)
+        self._cores = os.sched_getaffinity(0)
         self._members: list[socket.socket] = []
         self._report_at, self._linked_version = 0.0, -1
         self.use(layout)
@@ -55,7 +58,11 @@ class Relay:
         """Wait for something to happen, and deal with it."""
         team, patience, lacks_room = self.team, self.team.patience, self.team.lacks_room
         wait_s = min(self._report_at, patience.until_s) - time.perf_counter()
-        self.poller.run_once(ROOM_CHECK_S if lacks_room else max(wait_s, 0))
+        sleeper = team.board.sleeper
+        sleeper[0] = threading.get_native_id()
+        events = self.poller.epoll.poll(ROOM_CHECK_S if lacks_room else max(wait_s, 0))
+        sleeper[0] = 0
+        self.poller.call_back(events)
         if lacks_room:
             team.advance()
         while self._to_itself:  # After the frames for others have left.
@@ -87,6 +94,11 @@ class Relay:
             own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
             self._to_itself.append((header, own))
 
+    def _on_bell(self) -> None:
+        self.team.on_offers()
+        with contextlib.suppress(OSError):  # A sandbox may forbid it.
+            os.sched_setaffinity(0, self._cores)  # The last member may have bound it to its own.
+
     def _on_frame(self, relay: int, header: Header, payload: memoryview) -> None:
         match header.kind:
             case Kind.SUM:
@@ -110,7 +122,7 @@ class Relay:
             self._members = []
             self.poller.remove(team.board.bell)
             team.rewind()
-            self.poller.add(team.board.bell, team.on_offers)
+            self.poller.add(team.board.bell, self._on_bell)
         sock.setblocking(False)
         self._members.append(sock)
         self.poller.add(sock.fileno(), partial(self._on_guard, sock))

@@ -41,8 +41,8 @@ class Poller:
         del self._callbacks[fd]
         self.epoll.unregister(fd)
 
-    def run_once(self, timeout_s: float) -> None:
-        for fd, _ in self.epoll.poll(timeout_s):
+    def call_back(self, events: list[tuple[int, int]]) -> None:
+        for fd, _ in events:
             if callback := self._callbacks.get(fd):
                 callback()
 
