@@ -7,7 +7,7 @@ unset PYTHONDONTWRITEBYTECODE  # Or each of a cluster's processes compiles the s
 # Runs pip only if the request, or what the package is made of, has changed since it last did.
 install_python() {
     local stamp
-    stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml requirements-dev.txt $(find src -name "*.c" | sort) examples/nightly/*.py; } | cksum | tr ' ' -)"
+    stamp=".venv/installed-$({ echo "$@"; cat pyproject.toml requirements-dev.txt $(find src -name "*.[ch]" | sort) examples/nightly/*.py; } | cksum | tr ' ' -)"
     [ -e "$stamp" ] && return
     echo "Installing into .venv: $*" >&2
     pip install --quiet --disable-pip-version-check --no-compile "$@"

@@ -1,8 +1,8 @@
 """What the night's sum costs a hub and a relay, beside the same work over bare sockets. It needs 12 cores.
 
-Each of 32 teams has two members, and sums 42 KB through three hubs over TLS. The hubs' teams and the last team
-have two cores each, which they keep busy with the night's arithmetic. The others are made up: a few processes
-poll for them, so that a hub pays for no wake-ups on other machines. The last team is always last. Times are in µs.
+Each of 32 teams has two members, and sums 42 KB through three hubs over TLS. The hubs' teams and the last
+team have two cores each, which they keep busy with the night's arithmetic. The others are made up: a few
+processes poll for them, so that a hub pays for no wake-ups on other machines. Times are in µs.
 """
 
 import argparse
@@ -182,7 +182,10 @@ class Bare(Gang):
 
     def __init__(self, steps: int) -> None:
         super().__init__(1, steps)
-        self.slots, self.totals = shared(TEAMS, MEMBERS, FLOATS, dtype="f4"), shared(TEAMS, FLOATS, dtype="f4")
+        self.slots, self.totals = (
+            shared(TEAMS, MEMBERS, FLOATS, dtype="f4"),
+            shared(TEAMS, FLOATS, dtype="f4"),
+        )
         self.counters, server = shared(TEAMS, 16, dtype=int), socket.create_server(("127.0.0.2", 0))
         self.to_hubs = [[new_socket() for _ in self.CUTS] for _ in self.machines]
         self.at_hubs = [[] for _ in self.CUTS]
@@ -221,7 +224,9 @@ class Bare(Gang):
 
     def receiver(self, machine: int) -> tuple:
         rooms, counter = [self.totals[machine, cut] for cut in self.CUTS], self.counters[machine]
-        return self.reader(self.to_hubs[machine], rooms, lambda calls: _atomics.store(counter, 0, calls, True))
+        return self.reader(
+            self.to_hubs[machine], rooms, lambda calls: _atomics.store(counter, 0, calls, True)
+        )
 
     def receive(self, machine: int) -> None:
         _, read = self.receiver(machine)

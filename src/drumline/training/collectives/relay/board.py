@@ -55,7 +55,8 @@ class Board:
         self.results: list[Bytes] = list(vectors[members:])
         self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)
         self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
-        self.sleeper = memoryview(self._memory)[_SLEEPER:].cast("i")  # [0] is the relay's thread, or 0 if awake.
+        # Its one number is the relay's thread while that sleeps, and 0 while it is awake.
+        self.sleeper = memoryview(self._memory)[_SLEEPER : _SLEEPER + 4].cast("i")
 
     @classmethod
     def create(cls, members: int) -> Self:

@@ -13,6 +13,7 @@ from drumline.training.collectives.stamp import CALL, POSITION
 Bytes = NDArray[np.uint8]
 STAMP_BYTES = POSITION.size + CALL.size
 NO_BYTES = memoryview(bytearray())
+READ_BYTES = 2**16  # From a link at once. A longer frame is read in place.
 CALLS_KEPT = 2  # No team is further behind the newest call, so a new hub can finish any that is open.
 
 

@@ -1,14 +1,17 @@
 """A hub's work: it adds each team's first part as that arrives, and answers every replica. No I/O."""
 
+from array import array
 from collections import defaultdict, deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from time import perf_counter
+from functools import partial
+from time import monotonic
+from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from drumline.training.collectives._loop import combine
-from drumline.training.collectives.relay.frames import CALLS_KEPT, Header, Kind, Send
+from drumline.training.collectives.relay import _turns
+from drumline.training.collectives.relay.frames import CALLS_KEPT, HEADER, READ_BYTES, Header, Kind, Send
 from drumline.training.collectives.relay.layout import Layout
 from drumline.training.collectives.relay.reports import Arrivals, CallsUnmatched, Report, ResultsDiffer
 from drumline.training.collectives.relay.trees import Join, Name, Trees
@@ -16,6 +19,17 @@ from drumline.training.collectives.stamp import describe, mismatch
 
 ANSWERS_TIMED = 4
 SORT_EVERY = 16  # Calls.
+_COUNT, _TURNS_S, _SAID_S = range(3)
+
+Adder = tuple[int, int, dict[Name, memoryview], dict[Name, Join]]  # Op, type, the subtrees that wait, joins.
+# A sum's adder and digests, how many teams it needs, and the times of answers with the call to time it from.
+Usual = tuple[Adder, dict[int, int], int, dict[int, float], int | None]
+
+
+class Sender(NamedTuple):
+    team: int
+    names: list[Name]
+    times: "array[float]"  # How many parts were timed, their turns in all, and the turn that it reports.
 
 
 @dataclass(slots=True)
@@ -39,7 +53,10 @@ class _DistrictPart:
 
 
 class Hub:
-    """Any relay does this work for whatever post a part names, so it need not hear of a layout first."""
+    """Any relay does this work for whatever post a part names, so it need not hear of a layout first.
+
+    Once a part has passed the rules here, so would any with the same header. `take_usual` deals with those.
+    """
 
     def __init__(self, layout: Layout, trees: Trees, send: Send, tell: Callable[[Report], None]) -> None:
         self._trees, self._send, self._tell = trees, send, tell
@@ -57,15 +74,20 @@ class Hub:
         self._open: defaultdict[int, dict[int, _Sum]] = defaultdict(dict)  # By post and call.
         self._kept: defaultdict[int, deque[_DistrictPart]] = defaultdict(lambda: deque(maxlen=CALLS_KEPT))
         self._answered: dict[int, int] = {}  # By post, the newest call.
-        self._answered_at: deque[tuple[int, float]] = deque(maxlen=ANSWERS_TIMED)
-        self._arrivals: defaultdict[int, Arrivals] = defaultdict(Arrivals)
-        self._turns_s: dict[int, float] = {}  # By relay.
+        self._answered_at: dict[int, float] = {}  # By call.
+        self._senders: dict[int, Sender] = {}  # By relay.
+        self._usual: dict[bytes, Usual] = {}  # By the header, without the fields that are each part's own.
+        self._usual_key: dict[int, bytes] = {}  # By post, of its newest sum.
+        self.take_usual = partial(_turns.take, self._usual, self._senders)
         self._sort_at = SORT_EVERY
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
         self._layout = layout
-        self._team_of = {id: peer.team for id, peer in layout.relays.items()}
+        for id in self._senders.keys() - layout.relays.keys():
+            del self._senders[id]
+        for id, peer in layout.relays.items():
+            self._senders.setdefault(id, Sender(peer.team, self._trees.names[peer.team], array("d", [0] * 3)))
         self._sort()
         for kept in self._kept.values():
             for part in kept:
@@ -76,14 +98,19 @@ class Hub:
 
         The teams time themselves, so that all hubs agree. A hub's own times would follow its order.
         """
-        self._served = sorted(self._team_of.items(), key=lambda each: self._turns_s.get(each[0], 0))[::-1]
+        by_turn = sorted(self._senders.items(), key=lambda each: each[1].times[_SAID_S])
+        self._served = [(relay, sender.team) for relay, sender in reversed(by_turn)]
         self._served_in = [
             [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
         ]
 
     def take_arrivals(self) -> dict[int, Arrivals]:
-        taken, self._arrivals = self._arrivals, defaultdict(Arrivals)
-        return dict(taken)
+        taken = {}
+        for relay, (_, _, times) in self._senders.items():
+            if times[_COUNT]:
+                taken[relay] = Arrivals(int(times[_COUNT]), times[_TURNS_S])
+                times[_COUNT] = times[_TURNS_S] = 0
+        return taken
 
     def awaited(self) -> set[int]:
         """The relays from which an open sum still needs a part."""
@@ -100,32 +127,42 @@ class Hub:
 
     def on_part(self, relay: int, header: Header, payload: memoryview) -> None:
         """It may overwrite the payload."""
-        call, post, team, now = header.call, header.post, self._team_of.get(relay), perf_counter()
-        if team is None:
+        if not (sender := self._senders.get(relay)):
             return
-        if self._is_timed(header):
-            self._time_arrival(relay, call, now)
-        self._turns_s[relay] = header.turn_s
+        (team, names, times), post, now = sender, header.post, monotonic()
+        timed_from = header.call - 1 if self._is_timed(header) else None
+        if timed_from in self._answered_at:
+            times[_COUNT] += 1
+            times[_TURNS_S] += now - self._answered_at[timed_from]
+        times[_SAID_S] = header.turn_s
         if header.kind == Kind.TURN or not (sum := self._sum_for(header, team)):
             return
         if team in sum.digests or not self._agrees(sum, header, team):
             return
-        sum.digests[team] = header.part_digest
-        if post >= self._local_posts:
-            _add(sum, sum.waiting, self._trees.joins, self._trees.names[team], payload)
-        else:
-            _add(sum, sum.local, self._local_joins, self._trees.names[team], payload)
-            if len(sum.digests) == len(self._teams_in[district := post % self._districts]):
-                self._end_district(sum, district)
+        sum.digests[team], district = header.part_digest, post % self._districts
+        is_local = post < self._local_posts
+        tree = (sum.local, self._local_joins) if is_local else (sum.waiting, self._trees.joins)
+        teams = len(self._teams_in[district] if is_local else self._layout.teams)
+        _turns.add(adder := (header.op, header.dtype, *tree), names, payload)
+        if len(sum.digests) == 1 and len(payload) < READ_BYTES:
+            self._usual.pop(self._usual_key.get(post, b""), None)
+            key = self._usual_key[post] = HEADER.pack(*header._replace(length=0, part_digest=0, turn_s=0))
+            self._usual[key] = adder, sum.digests, teams, self._answered_at, timed_from
+        if is_local and len(sum.digests) == teams:
+            self._end_district(sum, district)
         self._answer_if_whole(sum, now)
 
     def on_district_part(self, header: Header, payload: memoryview) -> None:
-        district, team, now = header.district, self._teams_in[header.district][0], perf_counter()
+        district, team, now = header.district, self._teams_in[header.district][0], monotonic()
         sum = self._sum_for(header, team)
         if sum and district not in sum.districts and self._agrees(sum, header, team):
-            sum.districts.add(district)
-            _add(sum, sum.waiting, self._upper.joins, self._upper.names[district], payload)
+            self._add_district(sum, district, payload)
             self._answer_if_whole(sum, now)
+
+    def _add_district(self, sum: _Sum, district: int, payload: memoryview) -> None:
+        sum.districts.add(district)
+        adder = sum.first.op, sum.first.dtype, sum.waiting, self._upper.joins
+        _turns.add(adder, self._upper.names[district], payload)
 
     def _sum_for(self, header: Header, team: int) -> _Sum | None:
         if header.call <= self._answered.get(header.post, -1):
@@ -153,9 +190,7 @@ class Hub:
         header = Header(Kind.DISTRICT_PART, call, sum.flags, op, dtype, post, slices, False, *tail)
         self._share(part := _DistrictPart(header, payload))
         self._kept[post].append(part)
-        sum.districts.add(district)
-        for name in names:
-            _add(sum, sum.waiting, self._upper.joins, [name], sum.local[name])
+        self._add_district(sum, district, memoryview(bytearray(payload)))
 
     def _share(self, part: _DistrictPart) -> None:
         for post in self._siblings_of(part.header.post):
@@ -187,32 +222,10 @@ class Hub:
             self._sort()
         self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
         if self._is_timed(sum.first):
-            self._answered_at.append((call, now))
+            self._answered_at[call] = now
+            if len(self._answered_at) > ANSWERS_TIMED:
+                del self._answered_at[next(iter(self._answered_at))]
 
     def _is_timed(self, header: Header) -> bool:
         """Not with a long vector, which keeps this relay too busy to read a part when it arrives."""
         return header.post < self._districts and (header.length > 0 or header.slices <= 1)
-
-    def _time_arrival(self, relay: int, call: int, now: float) -> None:
-        for answered, at in self._answered_at:
-            if answered == call - 1:
-                arrivals = self._arrivals[relay]
-                arrivals.count += 1
-                arrivals.turn_s += now - at
-
-
-def _add(
-    sum: _Sum,
-    waiting: dict[Name, memoryview],
-    joins: Mapping[Name, Join],
-    names: Sequence[Name],
-    payload: memoryview,
-) -> None:
-    """Add as far up the tree as the parts allow, so that little is left when the last one comes."""
-    combiner, length = (sum.first.op, sum.first.dtype), len(payload) // len(names)
-    for index, name in enumerate(names):
-        own = payload[index * length : (index + 1) * length]
-        while (join := joins.get(name)) and (other := waiting.pop(join.sibling, None)) is not None:
-            combine(combiner, *((own, other) if join.is_lower else (other, own)), own)
-            name = join.parent
-        waiting[name] = own

@@ -38,9 +38,10 @@ class Relay:
     ) -> None:
         self.poller = Poller()
         self._id, self._tell = id, tell
-        self._wires = Wires(id, listener, generation, self.poller, self._on_frame, self._on_member, tell)
         self._to_itself: deque[tuple[Header, memoryview]] = deque()
         self._hub = Hub(layout, trees := Trees(layout.teams), self._send, tell)
+        handlers = self._on_frame, self._on_member, tell, self._hub.take_usual
+        self._wires = Wires(id, listener, generation, self.poller, *handlers)
         self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
         self.poller.add(self.team.board.bell, self._on_bell)
         self._cores = os.sched_getaffinity(0)

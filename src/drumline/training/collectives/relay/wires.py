@@ -18,12 +18,13 @@ from drumline.rpc.sockets import drop_written, new_socket, unacknowledged_bytes
 from drumline.rpc.tls import TlsSocket
 from drumline.training.collectives.connect import DIALS_AT_ONCE, Listener, dial_peer
 from drumline.training.collectives.link import Link, PeerLostError, lost
-from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, Header, Kind
+from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, READ_BYTES, Header, Kind
 from drumline.training.collectives.relay.reports import LinkLost, Report
 
 MOST_UNSENT_BYTES = 512 * 2**20
-READ_BYTES = 2**16
 NUDGE_GAP_S = 0.002  # On one link. It doubles until the next part or sum, since a late machine is busy.
+
+Take = Callable[[int, memoryview], int]  # May deal with a relay's next frame, and then returns its size.
 
 
 class Poller:
@@ -68,7 +69,7 @@ class _Wire:
             if not frame:
                 self.unsent.popleft()
 
-    def read(self, sock: socket.socket) -> list[tuple[Header, memoryview]]:
+    def read(self, sock: socket.socket, relay: int, take: Take) -> list[tuple[Header, memoryview]]:
         """The frames that are now whole. A short one takes one system call. A long one is read in place."""
         if header := self._header:
             while self._unread:
@@ -85,6 +86,9 @@ class _Wire:
             text[:0] = self._begun
         rest, frames = memoryview(text), []
         while len(rest) >= HEADER.size:
+            if taken := take(relay, rest):
+                rest = rest[taken:]
+                continue
             header = Header._make(HEADER.unpack_from(rest))
             payload, rest = rest[HEADER.size : (end := HEADER.size + header.length)], rest[end:]
             if len(payload) == header.length:
@@ -108,7 +112,9 @@ class Wires:
         on_frame: Callable[[int, Header, memoryview], None],
         on_member: Callable[[socket.socket], None],
         tell: Callable[[Report], None],
+        take: Take = lambda *_: 0,
     ) -> None:
+        self._take = take
         self._id, self._listener, self._generation, self._poller = id, listener, generation, poller
         self._on_frame, self._on_member, self._tell = on_frame, on_member, tell
         self._wires: dict[int, _Wire] = {}
@@ -232,7 +238,7 @@ class Wires:
         if wire.awaits_room:
             self._flush(wire, link)
         try:
-            frames = wire.read(link.sock)
+            frames = wire.read(link.sock, link.peer, self._take)
         except BlockingIOError:
             return
         except (OSError, ConnectionLostError) as error:
