@@ -86,6 +86,12 @@ static int note_times(PyObject *times, PyObject *answered_at, float said_s) {
     return PyErr_Occurred() ? RAISED : 0;
 }
 
+static int call(PyObject *function) {
+    PyObject *result = PyObject_CallNoArgs(Py_NewRef(function));
+    Py_DECREF(function), Py_XDECREF(result);
+    return result ? 0 : RAISED;
+}
+
 /* Returns the size of the frame that it took, or 0, or RAISED. */
 static Py_ssize_t take(PyObject *usual, PyObject *sender, PyObject *text, const Py_buffer *view) {
     Header header, blank;
@@ -96,20 +102,19 @@ static Py_ssize_t take(PyObject *usual, PyObject *sender, PyObject *text, const 
     PyObject *key = PyBytes_FromStringAndSize((char *)&blank, sizeof blank), *found = key ? PyDict_GetItem(usual, key) : NULL;
     Py_XDECREF(key);
     if (!found) return key ? 0 : RAISED;
-    PyObject *adder, *digests, *answered_at, *call_before, *team, *names, *times;
+    PyObject *adder, *digests, *answered_at, *call_before, *when_all_count, *team, *names, *times;
     Py_ssize_t teams;
-    if (!PyArg_ParseTuple(found, "O!O!nO!O", &PyTuple_Type, &adder, &PyDict_Type, &digests, &teams, &PyDict_Type,
-                          &answered_at, &call_before) ||
+    if (!PyArg_ParseTuple(found, "O!O!nO!OO", &PyTuple_Type, &adder, &PyDict_Type, &digests, &teams, &PyDict_Type,
+                          &answered_at, &call_before, &when_all_count) ||
         !PyArg_ParseTuple(sender, "OO!O", &team, &PyList_Type, &names, &times))
         return RAISED;
-    int counts = !PyDict_GetItem(digests, team);
-    if (counts && PyDict_Size(digests) + 1 >= teams) return 0;
     if (note_times(times, PyDict_GetItem(answered_at, call_before), header.turn_s)) return RAISED;
-    if (counts) {
+    if (!PyDict_GetItem(digests, team)) {
         PyObject *digest = PyLong_FromUnsignedLongLong(header.part_digest);
         int failed = !digest || PyDict_SetItem(digests, team, digest);
         Py_XDECREF(digest);
         if (failed || add(adder, names, text, view->buf, sizeof header, header.length)) return RAISED;
+        if (PyDict_Size(digests) == teams && call(when_all_count)) return RAISED;
     }
     return sizeof header + header.length;
 }

@@ -10,5 +10,5 @@ def add(adder: Adder, names: list[Name], part: memoryview, /) -> None:
 def take(usual: dict[bytes, Usual], senders: dict[int, Sender], relay: int, text: memoryview, /) -> int:
     """If the text begins with a whole part that is `usual`, time it and count it, and return its size.
 
-    Otherwise return 0, and likewise for the last part that a sum lacks.
+    Otherwise return 0.
     """

@@ -50,7 +50,7 @@ class Board:
         vectors = np.frombuffer(self._memory, np.uint8, offset=_vectors_at(members)).reshape(
             -1, SEGMENT_BYTES
         )
-        self.all_slots: Bytes = vectors[:members].ravel()
+        self.all_slots = memoryview(self._memory)[_vectors_at(members) : self._results_at]
         self.slots: list[Bytes] = list(vectors[:members])
         self.results: list[Bytes] = list(vectors[members:])
         self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)

@@ -22,8 +22,17 @@ SORT_EVERY = 16  # Calls.
 _COUNT, _TURNS_S, _SAID_S = range(3)
 
 Adder = tuple[int, int, dict[Name, memoryview], dict[Name, Join]]  # Op, type, the subtrees that wait, joins.
-# A sum's adder and digests, how many teams it needs, and the times of answers with the call to time it from.
-Usual = tuple[Adder, dict[int, int], int, dict[int, float], int | None]
+
+
+class Usual(NamedTuple):
+    """What `_turns` needs of a sum."""
+
+    adder: Adder
+    digests: dict[int, int]
+    teams: int  # How many it needs.
+    answered_at: dict[int, float]
+    timed_from: int | None  # The call.
+    when_all_count: Callable[[], None]
 
 
 class Sender(NamedTuple):
@@ -129,40 +138,41 @@ class Hub:
         """It may overwrite the payload."""
         if not (sender := self._senders.get(relay)):
             return
-        (team, names, times), post, now = sender, header.post, monotonic()
+        (team, names, times), post = sender, header.post
         timed_from = header.call - 1 if self._is_timed(header) else None
         if timed_from in self._answered_at:
             times[_COUNT] += 1
-            times[_TURNS_S] += now - self._answered_at[timed_from]
+            times[_TURNS_S] += monotonic() - self._answered_at[timed_from]
         times[_SAID_S] = header.turn_s
         if header.kind == Kind.TURN or not (sum := self._sum_for(header, team)):
             return
         if team in sum.digests or not self._agrees(sum, header, team):
             return
-        sum.digests[team], district = header.part_digest, post % self._districts
-        is_local = post < self._local_posts
+        sum.digests[team], is_local = header.part_digest, post < self._local_posts
+        end = self._end_district if is_local else self._answer_if_whole
         tree = (sum.local, self._local_joins) if is_local else (sum.waiting, self._trees.joins)
-        teams = len(self._teams_in[district] if is_local else self._layout.teams)
+        teams = len(self._teams_in[post % self._districts] if is_local else self._layout.teams)
         _turns.add(adder := (header.op, header.dtype, *tree), names, payload)
         if len(sum.digests) == 1 and len(payload) < READ_BYTES:
             self._usual.pop(self._usual_key.get(post, b""), None)
             key = self._usual_key[post] = HEADER.pack(*header._replace(length=0, part_digest=0, turn_s=0))
-            self._usual[key] = adder, sum.digests, teams, self._answered_at, timed_from
-        if is_local and len(sum.digests) == teams:
-            self._end_district(sum, district)
-        self._answer_if_whole(sum, now)
+            self._usual[key] = Usual(
+                adder, sum.digests, teams, self._answered_at, timed_from, partial(end, sum)
+            )
+        if len(sum.digests) == teams:
+            end(sum)
 
     def on_district_part(self, header: Header, payload: memoryview) -> None:
-        district, team, now = header.district, self._teams_in[header.district][0], monotonic()
+        district, team = header.district, self._teams_in[header.district][0]
         sum = self._sum_for(header, team)
         if sum and district not in sum.districts and self._agrees(sum, header, team):
             self._add_district(sum, district, payload)
-            self._answer_if_whole(sum, now)
 
     def _add_district(self, sum: _Sum, district: int, payload: memoryview) -> None:
         sum.districts.add(district)
         adder = sum.first.op, sum.first.dtype, sum.waiting, self._upper.joins
         _turns.add(adder, self._upper.names[district], payload)
+        self._answer_if_whole(sum)
 
     def _sum_for(self, header: Header, team: int) -> _Sum | None:
         if header.call <= self._answered.get(header.post, -1):
@@ -182,8 +192,8 @@ class Hub:
         sum.previous, sum.flags = sum.previous or header.sum_digest, sum.flags | header.flags
         return True
 
-    def _end_district(self, sum: _Sum, district: int) -> None:
-        names = self._upper.names[district]
+    def _end_district(self, sum: _Sum) -> None:
+        names = self._upper.names[district := sum.first.post % self._districts]
         payload = memoryview(b"".join([sum.local[name] for name in names]))
         _, call, _, op, dtype, post, slices, *_, stamp, _, _ = sum.first
         tail = len(payload), 0, sum.previous, stamp, district
@@ -204,11 +214,11 @@ class Hub:
         first, count = post - post % self._districts, self._districts
         return [first + (post + turn) % count for turn in range(1, count)]
 
-    def _answer_if_whole(self, sum: _Sum, now: float) -> None:
+    def _answer_if_whole(self, sum: _Sum) -> None:
         if (total := sum.waiting.get(self._trees.root)) is None:
             return
         _, call, _, op, dtype, post, slices, is_all_to_all, *_, stamp, _, _ = sum.first
-        digest = xxh3_64_intdigest(total, sum.flags) if any(sum.digests.values()) else 0
+        now, digest = monotonic(), xxh3_64_intdigest(total, sum.flags) if any(sum.digests.values()) else 0
         common = Kind.SUM, call, sum.flags, op, dtype, post, slices, is_all_to_all, len(total)
         plain = Header(*common, 0, digest, stamp)
         for relay, team in self._served_in[post % self._districts] if sum.districts else self._served:
@@ -220,6 +230,8 @@ class Hub:
         if call >= self._sort_at:
             self._sort_at = call - call % SORT_EVERY + SORT_EVERY
             self._sort()
+        if any(older < call for older in self._open[post]):  # Those are dropped, and must take no more parts.
+            self._usual.pop(self._usual_key.pop(post, b""), None)
         self._open[post] = {later: each for later, each in self._open[post].items() if later > call}
         if self._is_timed(sum.first):
             self._answered_at[call] = now

@@ -5,7 +5,6 @@ import os
 import socket
 import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -38,15 +37,14 @@ class Relay:
     ) -> None:
         self.poller = Poller()
         self._id, self._tell = id, tell
-        self._to_itself: deque[tuple[Header, memoryview]] = deque()
-        self._hub = Hub(layout, trees := Trees(layout.teams), self._send, tell)
-        handlers = self._on_frame, self._on_member, tell, self._hub.take_usual
-        self._wires = Wires(id, listener, generation, self.poller, *handlers)
-        self.team = TeamEnd(id, layout, trees, self._send, tell, spill)
+        self._wires = Wires(id, listener, generation, self.poller, self._on_frame, self._on_member, tell)
+        self._hub = Hub(layout, trees := Trees(layout.teams), self._wires.send, tell)
+        self.team = TeamEnd(id, layout, trees, self._wires.send, tell, spill)
+        self._wires.take = self._hub.take_usual
         self.poller.add(self.team.board.bell, self._on_bell)
         self._cores = os.sched_getaffinity(0)
         self._members: list[socket.socket] = []
-        self._report_at, self._linked_version = 0.0, -1
+        self._report_at, self._linked_version, self._is_nudged = 0.0, -1, False
         self.use(layout)
 
     def use(self, layout: Layout) -> None:
@@ -66,11 +64,14 @@ class Relay:
         self.poller.call_back(events)
         if lacks_room:
             team.advance()
-        while self._to_itself:  # After the frames for others have left.
-            self._on_frame(self._id, *self._to_itself.popleft())
+        while self._wires.to_itself:  # After the frames for others have left.
+            self._on_frame(self._id, *self._wires.to_itself.popleft())
         if (now := time.perf_counter()) >= patience.until_s:
             patience.extend(now)
             self._wires.nudge(team.awaited(), Kind.NUDGE)
+            self._is_nudged = True
+        if self._is_nudged:  # Once for all teams that have asked, and after the parts that came with them.
+            self._is_nudged = False
             self._wires.nudge(self._hub.awaited(), Kind.HUB_NUDGE)
         is_newly_linked = self._linked_version != self._version and self._wires.are_up
         if is_newly_linked:
@@ -88,13 +89,6 @@ class Relay:
             sock.close()
         self._wires.close()
 
-    def _send(self, relay: int, header: Header, payload: memoryview) -> None:
-        if relay != self._id:
-            self._wires.send(relay, header, payload)
-        else:
-            own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
-            self._to_itself.append((header, own))
-
     def _on_bell(self) -> None:
         self.team.on_offers()
         with contextlib.suppress(OSError):  # A sandbox may forbid it.
@@ -110,7 +104,7 @@ class Relay:
                 self._hub.on_district_part(header, payload)
             case Kind.NUDGE:
                 self._wires.echo(relay)
-                self._wires.nudge(self._hub.awaited(), Kind.HUB_NUDGE)
+                self._is_nudged = True
             case Kind.HUB_NUDGE:
                 self._wires.echo(relay)
             case kind if kind >= Kind.PROPOSE:

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import perf_counter
 
-import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from drumline.protocol.sum_tree import Tree
@@ -121,12 +120,8 @@ class TeamEnd:
 
     def on_offers(self) -> None:
         offer, stamps = self.board.take_offers()
-        now = perf_counter()
-        if self._delivered_at:
-            own_s, usual_s = now - self._delivered_at, self._usual_s
-            self._calls, self._own_s = self._calls + 1, self._own_s + own_s
-            self._usual_s += (min(own_s, LONGEST_TURN * usual_s + FIRST_GUESS_S) - usual_s) / TURNS_AVERAGED
-        elif offer.call:  # It begins in the middle of the generation.
+        now, delivered_at = perf_counter(), self._delivered_at
+        if not delivered_at and offer.call:  # It begins in the middle of the generation.
             self._forget_before(offer.call)
         if stamps.count(offer.stamp) < len(stamps):
             rank, other = next(
@@ -135,6 +130,10 @@ class TeamEnd:
             return self._tell(CallsUnmatched(str(mismatch(self._ranks[0], offer.stamp, rank, other))))
         self._offer = offer
         self.advance()
+        if delivered_at:
+            own_s, usual_s = now - delivered_at, self._usual_s
+            self._calls, self._own_s = self._calls + 1, self._own_s + own_s
+            self._usual_s += (min(own_s, LONGEST_TURN * usual_s + FIRST_GUESS_S) - usual_s) / TURNS_AVERAGED
 
     def on_sum(self, relay: int, header: Header, payload: memoryview) -> None:
         call = self._answered[header.post, relay] = header.call
@@ -200,10 +199,11 @@ class TeamEnd:
 
     def _add(self, combiner: tuple[int, int], start: int, stop: int) -> memoryview:
         """One slice of the sum of each of the team's subtrees."""
-        sums = np.empty((len(self._subtrees), stop - start), np.uint8)
-        for index, steps in enumerate(self._subtrees):
-            combine_tree(combiner, steps, self.board.all_slots, start, sums[index])
-        return sums.ravel().data
+        rest = sums = memoryview(bytearray(len(self._subtrees) * (size := stop - start)))
+        for steps in self._subtrees:
+            combine_tree(combiner, steps, self.board.all_slots, start, rest[:size])
+            rest = rest[size:]
+        return sums
 
     def _steps_of(self, tree: Tree) -> list[int]:
         if isinstance(tree, int):

@@ -23,6 +23,7 @@ from drumline.training.collectives.relay.reports import LinkLost, Report
 
 MOST_UNSENT_BYTES = 512 * 2**20
 NUDGE_GAP_S = 0.002  # On one link. It doubles until the next part or sum, since a late machine is busy.
+_NUDGE = int(Kind.NUDGE)  # An enum's members are slow to look up.
 
 Take = Callable[[int, memoryview], int]  # May deal with a relay's next frame, and then returns its size.
 
@@ -112,12 +113,12 @@ class Wires:
         on_frame: Callable[[int, Header, memoryview], None],
         on_member: Callable[[socket.socket], None],
         tell: Callable[[Report], None],
-        take: Take = lambda *_: 0,
     ) -> None:
-        self._take = take
+        self.take: Take = lambda *_: 0
         self._id, self._listener, self._generation, self._poller = id, listener, generation, poller
         self._on_frame, self._on_member, self._tell = on_frame, on_member, tell
         self._wires: dict[int, _Wire] = {}
+        self.to_itself: deque[tuple[Header, memoryview]] = deque()
         self._known: set[int] = set()
         self._partners: set[int] = set()
         self._dropped: set[int] = set()  # Ids enter layouts in no order, so an unknown one may be on its way.
@@ -149,14 +150,21 @@ class Wires:
 
     def send(self, relay: int, header: Header, payload: memoryview) -> None:
         if (wire := self._wires.get(relay)) is None or wire.is_lost:
+            if relay == self._id:  # A hub adds into a part, which its team may have to send again.
+                own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
+                self.to_itself.append((header, own))
             return
         frame, size, sent = (HEADER.pack(*header), payload), HEADER.size + header.length, 0
-        if header.kind < Kind.NUDGE:
+        if header.kind < _NUDGE:
             wire.nudge_at, wire.nudge_gap_s = 0.0, NUDGE_GAP_S
-        if wire.link and not wire.unsent:
+        if (link := wire.link) and not wire.unsent:
             try:
-                if (sent := wire.link.sock.sendmsg(frame)) == size:
+                count = link.move(link.fd, True, frame) if link.move else link.sock.sendmsg(frame)
+                if count == size:
                     return
+                if count < 0:
+                    raise OSError(-count, os.strerror(-count))
+                sent = count
             except BlockingIOError:
                 pass
             except OSError as error:
@@ -238,7 +246,7 @@ class Wires:
         if wire.awaits_room:
             self._flush(wire, link)
         try:
-            frames = wire.read(link.sock, link.peer, self._take)
+            frames = wire.read(link.sock, link.peer, self.take)
         except BlockingIOError:
             return
         except (OSError, ConnectionLostError) as error:
