@@ -59,9 +59,8 @@ def test_a_sum_does_not_wait_for_the_timer(nodes, has_districts, sender, receive
 def test_a_late_team_is_nudged_ever_more_seldom_until_it_is_answered(monkeypatch):
     now, sent = [1.0], []
     monkeypatch.setattr(wires, "time", SimpleNamespace(monotonic=lambda: now[0]))
-    links, wire = wires.Wires.__new__(wires.Wires), wires._Wire()
-    wire.link = SimpleNamespace(sock=SimpleNamespace(sendmsg=lambda _: sent.append(now[0]) or HEADER.size))
-    links._wires = {1: wire}
+    links = wires.Wires.__new__(wires.Wires)
+    links._clear, links._nudged = {1: lambda _: sent.append(now[0]) or HEADER.size}, {}
     for start in 1, 2:
         for ms in range(100):  # Every team that waits has the hub nudge the late one.
             now[0] = start + ms / 990

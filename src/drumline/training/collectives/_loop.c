@@ -286,35 +286,10 @@ static PyObject *py_combine(PyObject *module, PyObject *args) {
     Py_buffer lower, upper, out;
     int op, dtype;
     if (!PyArg_ParseTuple(args, "(ii)y*y*w*", &op, &dtype, &lower, &upper, &out)) return NULL;
-    int ok = lower.len == out.len && upper.len == out.len && out.len % (dtype == FLOAT32 ? 4 : 8) == 0;
+    int ok = lower.len == out.len && upper.len == out.len && out.len % width_of(dtype) == 0;
     if (ok) combine(op, dtype, lower.buf, upper.buf, out.buf, out.len);
     PyBuffer_Release(&lower), PyBuffer_Release(&upper), PyBuffer_Release(&out);
     return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the vectors differ in length");
-}
-
-enum { BLOCK_BYTES = 4096, MOST_DEPTH = 16 };
-
-/* Block by block, so that partial sums stay in the nearest cache, and the vectors are only read. */
-static int combine_tree(int op, int dtype, const int64_t *steps, Py_ssize_t count, const Py_buffer *vectors,
-                        Py_ssize_t start, const Py_buffer *out) {
-    char partial[MOST_DEPTH][BLOCK_BYTES];
-    const char *stack[MOST_DEPTH];
-    for (Py_ssize_t at = 0; at < out->len; at += BLOCK_BYTES) {
-        Py_ssize_t bytes = out->len - at < BLOCK_BYTES ? out->len - at : BLOCK_BYTES, depth = 0;
-        for (const int64_t *step = steps; step < steps + count; step++) {
-            if (*step >= 0 ? depth == MOST_DEPTH || *step > vectors->len - out->len - start : depth < 2) return -1;
-            if (*step >= 0) {
-                stack[depth++] = (const char *)vectors->buf + *step + start + at;
-                continue;
-            }
-            char *sum = step == steps + count - 1 ? (char *)out->buf + at : partial[depth - 2];
-            combine(op, dtype, stack[depth - 2], stack[depth - 1], sum, bytes);
-            stack[--depth - 1] = sum;
-        }
-        if (depth != 1) return -1;
-        if (count == 1) memcpy((char *)out->buf + at, stack[0], bytes);
-    }
-    return 0;
 }
 
 static PyObject *py_combine_tree(PyObject *module, PyObject *args) {
@@ -322,7 +297,7 @@ static PyObject *py_combine_tree(PyObject *module, PyObject *args) {
     Py_ssize_t start;
     int op, dtype;
     if (!PyArg_ParseTuple(args, "(ii)y*y*nw*", &op, &dtype, &steps, &vectors, &start, &out)) return NULL;
-    int ok = start >= 0 && start <= vectors.len && out.len % (dtype == FLOAT32 ? 4 : 8) == 0 &&
+    int ok = start >= 0 && start <= vectors.len && out.len % width_of(dtype) == 0 &&
              !combine_tree(op, dtype, steps.buf, steps.len / sizeof(int64_t), &vectors, start, &out);
     PyBuffer_Release(&steps), PyBuffer_Release(&vectors), PyBuffer_Release(&out);
     return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a tree does not fit its vectors");

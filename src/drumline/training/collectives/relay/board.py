@@ -3,7 +3,8 @@
 import mmap
 import os
 import struct
-from functools import reduce
+from collections.abc import Callable
+from functools import partial, reduce
 from operator import or_
 from typing import NamedTuple, Self
 
@@ -34,6 +35,11 @@ class Note(NamedTuple):
     flags: int
     stamp: bytes
 
+    @property
+    def form(self) -> bytes:
+        """As it lies on the board, between the call and the stamp."""
+        return _NOTE.pack(*self)[8:-STAMP_BYTES]
+
 
 class Board:
     """A slot is filled only after the last result is out, and that needs all slots to have been read.
@@ -55,6 +61,7 @@ class Board:
         self.results: list[Bytes] = list(vectors[members:])
         self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)
         self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
+        self.notes = memoryview(self._memory)[self._notes_at :][: members * _LINE]
         # Its one number is the relay's thread while that sleeps, and 0 while it is awake.
         self.sleeper = memoryview(self._memory)[_SLEEPER : _SLEEPER + 4].cast("i")
 
@@ -113,11 +120,14 @@ class Board:
         at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES + start
         self._memory[at : at + len(payload)] = payload.data if isinstance(payload, Spilled) else payload
 
-    def deliver(self, note: Note, flags: int) -> None:
-        """All slices have been filled."""
+    def prepare(self, note: Note, flags: int) -> tuple[memoryview, Callable[[], None]]:
+        """For a result that there is room for: its place, and what delivers it once that is filled."""
         call, size, op, dtype, _, stamp = note
         _NOTE.pack_into(self._memory, self._result_note_at(call), call, size, op, dtype, flags, stamp)
-        _atomics.store(self._memory, _DELIVERED, call + 1, True)
+        at = self._results_at + call % RESULTS_KEPT * SEGMENT_BYTES
+        return memoryview(self._memory)[at : at + size], partial(
+            _atomics.store, self._memory, _DELIVERED, call + 1, True
+        )
 
     def _result_note_at(self, call: int) -> int:
         return self._notes_at + (self.members + call % RESULTS_KEPT) * _LINE

@@ -45,6 +45,11 @@ class FlagAgreement:
         self._planned = {each: flags for each, flags in self._planned.items() if each >= call}
         self._sent = call - 1
 
+    @property
+    def is_idle(self) -> bool:
+        """Then a call for which no member wants a flag has none."""
+        return not (self._accepted or self._planned)
+
     def is_undecided(self, call: int) -> bool:
         return call in self._accepted
 

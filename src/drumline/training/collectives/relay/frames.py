@@ -54,3 +54,7 @@ class Header(NamedTuple):
 
 HEADER = struct.Struct(f"<BqBBBHH?qQQ{STAMP_BYTES}sBf")
 Send = Callable[[int, Header, memoryview], None]  # To a relay, by its id. The payload must not change later.
+Frame = tuple[bytes, memoryview]  # A packed header, and the payload.
+Write = Callable[[Frame], int]  # Returns how many bytes have left, or minus an error's number.
+# For `_turns`: the links that take a write now, those that were nudged, and what queues the rest.
+Outlet = tuple[dict[int, Write], dict[int, tuple[float, float]], Callable[[int, Frame, int], None]]

@@ -39,8 +39,8 @@ class Relay:
         self._id, self._tell = id, tell
         self._wires = Wires(id, listener, generation, self.poller, self._on_frame, self._on_member, tell)
         self._hub = Hub(layout, trees := Trees(layout.teams), self._wires.send, tell)
-        self.team = TeamEnd(id, layout, trees, self._wires.send, tell, spill)
-        self._wires.take = self._hub.take_usual
+        self.team = TeamEnd(id, layout, trees, self._wires.send, tell, spill, self._wires.outlet)
+        self._wires.take_part, self._wires.take_answer = self._hub.take_usual, self.team.place_expected
         self.poller.add(self.team.board.bell, self._on_bell)
         self._cores = os.sched_getaffinity(0)
         self._members: list[socket.socket] = []
@@ -64,8 +64,9 @@ class Relay:
         self.poller.call_back(events)
         if lacks_room:
             team.advance()
-        while self._wires.to_itself:  # After the frames for others have left.
-            self._on_frame(self._id, *self._wires.to_itself.popleft())
+        while self._wires.pass_own_frames():  # After the frames for others have left.
+            pass
+        team.catch_up()
         if (now := time.perf_counter()) >= patience.until_s:
             patience.extend(now)
             self._wires.nudge(team.awaited(), Kind.NUDGE)
@@ -90,6 +91,8 @@ class Relay:
         self._wires.close()
 
     def _on_bell(self) -> None:
+        self.team.send_ahead()
+        self._wires.pass_own_frames()  # Its own part may be the last that this hub lacks.
         self.team.on_offers()
         with contextlib.suppress(OSError):  # A sandbox may forbid it.
             os.sched_setaffinity(0, self._cores)  # The last member may have bound it to its own.

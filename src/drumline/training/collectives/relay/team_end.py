@@ -5,16 +5,30 @@ from array import array
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial, reduce
+from operator import or_
 from time import perf_counter
+from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
 from drumline.protocol.sum_tree import Tree
 from drumline.system import linux
 from drumline.training.collectives._loop import combine_tree
+from drumline.training.collectives.relay import _turns
 from drumline.training.collectives.relay.board import SEGMENT_BYTES, Board, Note
 from drumline.training.collectives.relay.flags import FlagAgreement
-from drumline.training.collectives.relay.frames import CALLS_KEPT, NO_BYTES, Header, Kind, Send
+from drumline.training.collectives.relay.frames import (
+    CALLS_KEPT,
+    HEADER,
+    NO_BYTES,
+    READ_BYTES,
+    Frame,
+    Header,
+    Kind,
+    Outlet,
+    Send,
+)
 from drumline.training.collectives.relay.hub import ANSWERS_TIMED
 from drumline.training.collectives.relay.layout import Layout, Route, route_for
 from drumline.training.collectives.relay.patience import FIRST_GUESS_S, Patience
@@ -37,13 +51,28 @@ class _Contribution:
     route: Route
     parts: dict[int, tuple[Header, memoryview]] = field(default_factory=dict)  # By post.
     sent_to: set[tuple[int, int]] = field(default_factory=set)  # Posts and relays.
-    filled: int = 0  # How many slices of the result are on the board.
+    filled: int = 0  # How many slices of the result are on the board, and have passed the rules.
+    placed: int = 0  # How many of the first `_turns` has put there.
+
+
+class Pattern(NamedTuple):
+    """What `_turns` needs to repeat a call."""
+
+    notes: memoryview
+    form: bytes
+    slots: memoryview
+    subtrees: list[bytes]
+    slices: list[tuple[bytes, int | None, list[int]]]  # Header, start unless it is the one before, and hubs.
+    digest_of: Callable[[memoryview], int] | None
 
 
 class TeamEnd:
     """Owns one replica's calls. Its members get a result only if they contributed what counted for the team.
 
     So a replica that lags, or that has just begun, is compared with its twin in every call as it catches up.
+
+    Python is slow in caches that the members have filled. So `_turns` goes ahead where the rules' answer is
+    known: it sends a call that is like the last, and delivers answers that are as expected. The rules follow.
     """
 
     def __init__(
@@ -54,8 +83,14 @@ class TeamEnd:
         send: Send,
         tell: Callable[[Report], None],
         spill: Spill | None = None,
+        outlet: Outlet | None = None,
     ) -> None:
-        self._spill = spill
+        self._spill, self._outlet = spill, outlet
+        self._pattern: Pattern | None = None
+        self._sent: list[Frame] = []  # Ahead of the rules, as the next two.
+        self._expected: dict[bytes, tuple[memoryview, Callable[[], None]]] = {}  # By header. See `_expect`.
+        self._placed: list[tuple[int, memoryview]] = []  # Relays and frames that the rules have yet to see.
+        self.place_expected = partial(_turns.place, self._expected, self._placed)
         self._id, self._send, self._tell = id, send, tell
         team = layout.relays[id].team
         self._district = layout.districts[team] if layout.districts else 0
@@ -63,12 +98,12 @@ class TeamEnd:
         self._team, self._ranks = team, layout.teams[team]
         self.board, self.agreement = Board.create(len(self._ranks)), FlagAgreement(send)
         self.pieces_fd = linux.memfd_create("drumline-pieces")  # Only the members map it.
-        self._subtrees = [array("q", self._steps_of(tree)) for tree in trees.subtrees[team]]
+        self._subtrees = [array("q", self._steps_of(tree)).tobytes() for tree in trees.subtrees[team]]
         self.own_flags = 0  # They go with the next result, to this replica's members alone.
         self.received = self.delivered = self.backlog_bytes = 0
         self.lacks_room = False  # Until a member has taken an older result. Call `advance` again soon.
         self._calls, self._own_s, self._delivered_at = 0, 0.0, 0.0
-        self._usual_s = self.round_trip_s = 0.0
+        self._usual_s = self.round_trip_s = self._rang_at = 0.0
         self.patience = Patience()
         self._offer: Note | None = None
         self._open: _Contribution | None = None
@@ -82,6 +117,7 @@ class TeamEnd:
 
     def use(self, layout: Layout) -> None:
         self._layout, standing = layout, layout.relays[self._id].standing
+        self._pattern = None
         self._contributes = standing != "follows"
         self._is_compared = len(layout.relays) > len(layout.teams)
         self.agreement.use(set(layout.replicas_of(self._team)) - {self._id}, standing == "leads")
@@ -92,13 +128,15 @@ class TeamEnd:
 
     def rewind(self) -> None:
         """Begin again with new members, and memory that the last ones do not share."""
+        self.catch_up()
+        self._expected.clear()
         self.board.close()
         os.close(self.pieces_fd)
         self.board, self.pieces_fd = Board.create(len(self._ranks)), linux.memfd_create("drumline-pieces")
         for call, slices in (self.replayable or {}).items():
             self._results[call] = slices
             self.backlog_bytes += sum(len(payload) for _, payload in slices.values())
-        self.replayable = self._offer = self._open = None
+        self.replayable = self._offer = self._open = self._pattern = None
         self.lacks_room, self._delivered_at, self._previous = False, 0.0, 0
         self._kept.clear()
 
@@ -118,9 +156,15 @@ class TeamEnd:
         posts = () if own.route.is_all_to_all else own.parts.keys() - self._results.get(own.note.call, {})
         return {hub for post in posts for hub in self._layout.holders(post)}
 
+    def send_ahead(self) -> None:
+        """Call it when the bell rings, and then `on_offers`."""
+        self._rang_at = perf_counter()
+        if self._pattern and self._outlet and not self._results and self.agreement.is_idle:
+            turn_s = self._usual_s + self.round_trip_s
+            self._sent = _turns.repeat(self._pattern, self._outlet, self.delivered, self._previous, turn_s)
+
     def on_offers(self) -> None:
-        offer, stamps = self.board.take_offers()
-        now, delivered_at = perf_counter(), self._delivered_at
+        (offer, stamps), delivered_at = self.board.take_offers(), self._delivered_at
         if not delivered_at and offer.call:  # It begins in the middle of the generation.
             self._forget_before(offer.call)
         if stamps.count(offer.stamp) < len(stamps):
@@ -131,11 +175,25 @@ class TeamEnd:
         self._offer = offer
         self.advance()
         if delivered_at:
-            own_s, usual_s = now - delivered_at, self._usual_s
+            own_s, usual_s = self._rang_at - delivered_at, self._usual_s
             self._calls, self._own_s = self._calls + 1, self._own_s + own_s
             self._usual_s += (min(own_s, LONGEST_TURN * usual_s + FIRST_GUESS_S) - usual_s) / TURNS_AVERAGED
 
     def on_sum(self, relay: int, header: Header, payload: memoryview) -> None:
+        self.catch_up()
+        if header.call == self.lacking and header.post not in self._results.get(header.call, ()):
+            self._expected.clear()  # The first answer counts, so no later one may take its place.
+        self._note_sum(relay, header, payload)
+
+    def catch_up(self) -> None:
+        """Show the rules the answers that are on the board already. Call it before the next wait."""
+        if self._placed and self._open:
+            self._open.placed += len(self._placed)
+            for relay, frame in self._placed:
+                self._note_sum(relay, Header._make(HEADER.unpack_from(frame)), frame[HEADER.size :])
+            self._placed.clear()
+
+    def _note_sum(self, relay: int, header: Header, payload: memoryview) -> None:
         call = self._answered[header.post, relay] = header.call
         if call < self.delivered:
             return
@@ -167,35 +225,64 @@ class TeamEnd:
                 self._fill(own, slices)
 
     def _contribute(self, offer: Note) -> None:
-        call, size, op, dtype, wanted, stamp = offer
+        (call, size, _, dtype, wanted, _), sent, self._sent = offer, self._sent, []
         if (is_late := call in self._results) and self.agreement.is_undecided(call):
             self.agreement.settle(call, next(iter(self._results[call].values()))[0].flags)
         flags = self.agreement.flags_for(call, wanted, self.received, is_late)
         route = route_for(size, WIDTHS[dtype], *self._place)
         self._kept.append(contribution := _Contribution(offer, route))
-        is_compared, added = self._is_compared or is_late, None
+        if sent and self._pattern:
+            for (packed, payload), (_, _, hubs) in zip(sent, self._pattern.slices, strict=True):
+                header = Header._make(HEADER.unpack(packed))
+                contribution.parts[header.post] = header, payload
+                contribution.sent_to.update((header.post, hub) for hub in hubs)
+        else:
+            self._send_parts(contribution, flags, self._is_compared or is_late)
+        self._open = contribution
+        if not is_late:
+            self.patience.begin(perf_counter(), size, False)
+        if not (is_late or flags) and all(stop - start < READ_BYTES for start, stop in route.slices.values()):
+            self._expect(contribution)
+            if not sent:
+                self._pattern = self._pattern_of(contribution)
+        if not self._contributes and call + ANSWERS_TIMED > self.received:
+            for hub in self._layout.holders(self._district):
+                self._send(hub, Header(Kind.TURN, call, 0, post=self._district), NO_BYTES)
+
+    def _send_parts(self, contribution: _Contribution, flags: int, is_compared: bool) -> None:
+        (call, _, op, dtype, _, stamp), route, added = contribution.note, contribution.route, None
+        turn_s = self._usual_s + self.round_trip_s
         for post, bounds in route.slices.items():
             if bounds != added:
                 payload = self._add((op, dtype), *(added := bounds))
-                tail = (
-                    len(payload),
-                    xxh3_64_intdigest(payload) if is_compared else 0,
-                    self._previous,
-                    stamp,
-                    self._district,
-                    self._usual_s + self.round_trip_s,
-                )
+                digest = xxh3_64_intdigest(payload) if is_compared else 0
+                tail = len(payload), digest, self._previous, stamp, self._district, turn_s
             header = Header(
                 Kind.PART, call, flags, op, dtype, post, route.answers, route.is_all_to_all, *tail
             )
             contribution.parts[post] = header, payload
             self._send_part(contribution, post)
-        self._open = contribution
-        if not is_late:
-            self.patience.begin(perf_counter(), size, False)
-        if not self._contributes and call + ANSWERS_TIMED > self.received:
-            for hub in self._layout.holders(self._district):
-                self._send(hub, Header(Kind.TURN, call, 0, post=self._district), NO_BYTES)
+
+    def _pattern_of(self, own: _Contribution) -> Pattern:
+        slices, added = [], None
+        for post, bounds in own.route.slices.items():
+            hubs = self._layout.holders(post) if self._contributes else []
+            slices.append((HEADER.pack(*own.parts[post][0]), None if bounds == added else bounds[0], hubs))
+            added = bounds
+        digest_of, form = xxh3_64_intdigest if self._is_compared else None, own.note._replace(flags=0).form
+        return Pattern(self.board.notes, form, self.board.all_slots, self._subtrees, slices, digest_of)
+
+    def _expect(self, own: _Contribution) -> None:
+        """Answers with no flags, to this very contribution. Their headers lack only their own digests."""
+        (call, _, op, dtype, _, stamp), route = own.note, own.route
+        if self.own_flags or not self.board.has_room_for(call):
+            return
+        result, deliver = self.board.prepare(own.note, 0)
+        for post in [self._team] if route.is_all_to_all else route.slices:
+            start, stop = route.slices[post]
+            tail = route.answers, route.is_all_to_all, stop - start, own.parts[post][0].part_digest, 0, stamp
+            key = HEADER.pack(*Header(Kind.SUM, call, 0, op, dtype, post, *tail))
+            self._expected[key] = result[start:stop], deliver
 
     def _add(self, combiner: tuple[int, int], start: int, stop: int) -> memoryview:
         """One slice of the sum of each of the team's subtrees."""
@@ -227,7 +314,8 @@ class TeamEnd:
             ):
                 self._open = None
                 return self._tell(ReplicaDiffers(describe(note.stamp)))
-            self.board.fill(note.call, own.route.slices[header.post][0], payload)
+            if own.filled >= own.placed:
+                self.board.fill(note.call, own.route.slices[header.post][0], payload)
             own.filled += 1
         if own.filled == own.route.answers:
             self._deliver(own, [header for header, _ in slices.values()])
@@ -237,13 +325,13 @@ class TeamEnd:
             self.patience.begin(now, note.size, True)
 
     def _deliver(self, own: _Contribution, answers: list[Header]) -> None:
-        note, flags = own.note, self.own_flags
-        for header in answers:
-            flags |= header.flags
-        self.board.deliver(note, flags)
+        note = own.note
+        if own.placed < len(answers):
+            flags, self.own_flags = reduce(or_, [header.flags for header in answers], self.own_flags), 0
+            self.board.prepare(note, flags)[1]()
         digests = [header.sum_digest for header in answers]
         self._previous = sum(digests) % 2**64 if all(digests) else 0
-        self._open, self.own_flags, self._delivered_at = None, 0, perf_counter()
+        self._open, self._delivered_at = None, perf_counter()
         self.delivered, self.backlog_bytes = note.call + 1, self.backlog_bytes - note.size
         result = self._results.pop(note.call)
         if self.replayable is not None:

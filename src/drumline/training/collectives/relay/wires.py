@@ -18,7 +18,16 @@ from drumline.rpc.sockets import drop_written, new_socket, unacknowledged_bytes
 from drumline.rpc.tls import TlsSocket
 from drumline.training.collectives.connect import DIALS_AT_ONCE, Listener, dial_peer
 from drumline.training.collectives.link import Link, PeerLostError, lost
-from drumline.training.collectives.relay.frames import HEADER, NO_BYTES, READ_BYTES, Header, Kind
+from drumline.training.collectives.relay.frames import (
+    HEADER,
+    NO_BYTES,
+    READ_BYTES,
+    Frame,
+    Header,
+    Kind,
+    Outlet,
+    Write,
+)
 from drumline.training.collectives.relay.reports import LinkLost, Report
 
 MOST_UNSENT_BYTES = 512 * 2**20
@@ -57,7 +66,6 @@ class _Wire:
         self.is_dialled = self.is_lost = self.awaits_room = False
         self.unsent: deque[deque[bytes | memoryview]] = deque()
         self.unsent_bytes = 0
-        self.nudge_at, self.nudge_gap_s = 0.0, NUDGE_GAP_S
         self._begun = b""  # The start of a header.
         self._header: Header | None = None  # Of a frame whose payload has not all come.
         self._payload = self._unread = NO_BYTES
@@ -114,11 +122,15 @@ class Wires:
         on_member: Callable[[socket.socket], None],
         tell: Callable[[Report], None],
     ) -> None:
-        self.take: Take = lambda *_: 0
+        self.take_part: Take = lambda *_: 0
+        self.take_answer: Take = lambda *_: 0
         self._id, self._listener, self._generation, self._poller = id, listener, generation, poller
         self._on_frame, self._on_member, self._tell = on_frame, on_member, tell
         self._wires: dict[int, _Wire] = {}
-        self.to_itself: deque[tuple[Header, memoryview]] = deque()
+        self._clear: dict[int, Write] = {}  # By relay, for the links that are up and have nothing queued.
+        self._nudged: dict[int, tuple[float, float]] = {}  # By relay: the next time, and the gap after it.
+        self._to_itself: deque[Frame] = deque()
+        self.outlet: Outlet = self._clear, self._nudged, self._send_rest
         self._known: set[int] = set()
         self._partners: set[int] = set()
         self._dropped: set[int] = set()  # Ids enter layouts in no order, so an unknown one may be on its way.
@@ -149,40 +161,30 @@ class Wires:
                 dial.add_done_callback(partial(self._ring, link))
 
     def send(self, relay: int, header: Header, payload: memoryview) -> None:
-        if (wire := self._wires.get(relay)) is None or wire.is_lost:
-            if relay == self._id:  # A hub adds into a part, which its team may have to send again.
-                own = memoryview(bytearray(payload)) if header.kind == Kind.PART else payload
-                self.to_itself.append((header, own))
-            return
-        frame, size, sent = (HEADER.pack(*header), payload), HEADER.size + header.length, 0
+        frame = HEADER.pack(*header), payload
         if header.kind < _NUDGE:
-            wire.nudge_at, wire.nudge_gap_s = 0.0, NUDGE_GAP_S
-        if (link := wire.link) and not wire.unsent:
-            try:
-                count = link.move(link.fd, True, frame) if link.move else link.sock.sendmsg(frame)
-                if count == size:
-                    return
-                if count < 0:
-                    raise OSError(-count, os.strerror(-count))
-                sent = count
-            except BlockingIOError:
-                pass
-            except OSError as error:
-                return self._lose(wire, lost(self._id, relay, error))
-        wire.unsent.append(deque(frame))
-        drop_written(wire.unsent[-1], sent)
-        wire.unsent_bytes += size - sent
-        if wire.link and not wire.awaits_room:
-            self._flush(wire, wire.link)
-        elif wire.unsent_bytes > MOST_UNSENT_BYTES:
-            self._lose(wire, lost(self._id, relay, TimeoutError()))
+            self._nudged.pop(relay, None)
+        if (sent := write(frame) if (write := self._clear.get(relay)) else 0) < HEADER.size + header.length:
+            self._send_rest(relay, frame, sent)
+
+    def pass_own_frames(self) -> bool:
+        """Those that this relay has sent to itself so far. Returns whether they led to more."""
+        for _ in range(len(self._to_itself)):
+            packed, payload = self._to_itself.popleft()
+            if len(payload) > READ_BYTES or not self._take(self._id, memoryview(bytearray(packed) + payload)):
+                header = Header._make(HEADER.unpack(packed))
+                # A hub adds into a part, which its team may have to send again.
+                own = bytearray(payload) if header.kind == Kind.PART else payload
+                self._on_frame(self._id, header, memoryview(own))
+        return bool(self._to_itself)
 
     def nudge(self, relays: set[int], kind: Kind) -> None:
         """TCP waits 200 ms to resend a lost packet, unless the peer acknowledges a later one."""
         now = time.monotonic()
-        for relay in relays:
-            if (wire := self._wires.get(relay)) and not wire.unsent and now >= wire.nudge_at:
-                wire.nudge_at, wire.nudge_gap_s = now + wire.nudge_gap_s, 2 * wire.nudge_gap_s
+        for relay in relays & self._clear.keys():
+            next_at, gap_s = self._nudged.get(relay, (0, NUDGE_GAP_S))
+            if now >= next_at:
+                self._nudged[relay] = now + gap_s, 2 * gap_s
                 self.send(relay, Header(kind, 0, 0), NO_BYTES)
 
     def echo(self, relay: int) -> None:
@@ -204,6 +206,24 @@ class Wires:
         self._listener.gate.close()
         for wire in self._wires.values():
             self._close(wire)
+
+    def _take(self, relay: int, text: memoryview) -> int:
+        return self.take_part(relay, text) or self.take_answer(relay, text)
+
+    def _send_rest(self, relay: int, frame: Frame, sent: int) -> None:
+        if relay == self._id:
+            return self._to_itself.append(frame)
+        if (wire := self._wires.get(relay)) is None or wire.is_lost:
+            return
+        if sent < 0 and sent != -errno.EAGAIN:
+            return self._lose(wire, lost(self._id, relay, OSError(-sent, os.strerror(-sent))))
+        wire.unsent.append(deque(frame))
+        drop_written(wire.unsent[-1], max(sent, 0))
+        wire.unsent_bytes += sum(map(len, wire.unsent[-1]))
+        if wire.link and not wire.awaits_room:
+            self._flush(wire, wire.link)
+        elif wire.unsent_bytes > MOST_UNSENT_BYTES:
+            self._lose(wire, lost(self._id, relay, TimeoutError()))
 
     def _ring(self, link: Link, dial: Future[None]) -> None:
         self._dialled.append((link, dial))
@@ -246,7 +266,7 @@ class Wires:
         if wire.awaits_room:
             self._flush(wire, link)
         try:
-            frames = wire.read(link.sock, link.peer, self.take)
+            frames = wire.read(link.sock, link.peer, self._take)
         except BlockingIOError:
             return
         except (OSError, ConnectionLostError) as error:
@@ -264,6 +284,12 @@ class Wires:
         except OSError as error:
             self._lose(wire, lost(link.rank, link.peer, error))
             return
+        if wire.unsent:
+            self._clear.pop(link.peer, None)
+        else:
+            self._clear[link.peer] = (
+                partial(link.move, link.fd, True) if link.move else partial(_write, link.sock)
+            )
         if wire.awaits_room != bool(wire.unsent):
             wire.awaits_room = bool(wire.unsent)
             self._poller.epoll.modify(link.fd, select.EPOLLIN | (select.EPOLLOUT if wire.unsent else 0))
@@ -275,10 +301,18 @@ class Wires:
 
     def _close(self, wire: _Wire) -> None:
         if wire.link:
+            self._clear.pop(wire.link.peer, None)
             self._poller.remove(wire.link.fd)
             wire.link.close()
         wire.link, wire.is_lost, wire.awaits_room = None, True, False
         wire.unsent.clear()
+
+
+def _write(sock: socket.socket, frame: Frame) -> int:
+    try:
+        return sock.sendmsg(frame)
+    except OSError as error:
+        return -(error.errno or errno.EIO)
 
 
 def _reset(link: Link) -> PeerLostError:
