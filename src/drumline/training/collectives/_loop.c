@@ -282,16 +282,6 @@ static PyObject *py_run(PyObject *module, PyObject *args) {
     return failed ? NULL : PyLong_FromLong(call.flags);
 }
 
-static PyObject *py_combine(PyObject *module, PyObject *args) {
-    Py_buffer lower, upper, out;
-    int op, dtype;
-    if (!PyArg_ParseTuple(args, "(ii)y*y*w*", &op, &dtype, &lower, &upper, &out)) return NULL;
-    int ok = lower.len == out.len && upper.len == out.len && out.len % width_of(dtype) == 0;
-    if (ok) combine(op, dtype, lower.buf, upper.buf, out.buf, out.len);
-    PyBuffer_Release(&lower), PyBuffer_Release(&upper), PyBuffer_Release(&out);
-    return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "the vectors differ in length");
-}
-
 static PyObject *py_combine_tree(PyObject *module, PyObject *args) {
     Py_buffer steps, vectors, out;
     Py_ssize_t start;
@@ -303,8 +293,7 @@ static PyObject *py_combine_tree(PyObject *module, PyObject *args) {
     return ok ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "a tree does not fit its vectors");
 }
 
-static PyMethodDef methods[] = {{"run", py_run, METH_VARARGS}, {"combine", py_combine, METH_VARARGS},
-                                {"combine_tree", py_combine_tree, METH_VARARGS}, {NULL}};
+static PyMethodDef methods[] = {{"run", py_run, METH_VARARGS}, {"combine_tree", py_combine_tree, METH_VARARGS}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loop", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__loop(void) {

@@ -21,9 +21,6 @@ def run(
     `link.refuse` and `link.check_health`, which is called while nothing moves.
     """
 
-def combine(combiner: tuple[int, int], lower: Any, upper: Any, out: Any, /) -> None:
-    """Combine two contiguous vectors as `run` does. `out` is one of them, or apart from both."""
-
 def combine_tree(combiner: tuple[int, int], steps: Any, vectors: Any, start: int, out: Any, /) -> None:
     """`steps` are int64 in postfix order: a vector's offset in `vectors`, or -1 to combine the last two.
 
