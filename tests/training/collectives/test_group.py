@@ -318,7 +318,7 @@ def test_members_that_fill_a_host_sleep_on_cores_of_their_own(cores, is_bound, m
         return own.masks
 
     monkeypatch.setattr("os.sched_getaffinity", lambda _: allowed)
-    monkeypatch.setattr("os.sched_setaffinity", lambda _, mask: own.masks.append(set(mask)))
+    monkeypatch.setattr("os.sched_setaffinity", lambda _, mask: vars(own).get("masks", []).append(set(mask)))
     masks = run(16, member, nodes=[rank // 2 for rank in range(16)], spans_hosts=True)
     assert masks == [[{10 + rank % 2}, allowed] if is_bound else [] for rank in range(16)]
 
