@@ -264,7 +264,8 @@ class TeamEnd:
             self._send_part(contribution, post)
 
     def _pattern_of(self, own: _Contribution) -> Pattern:
-        slices, added = [], None
+        slices: list[tuple[bytes, int | None, list[int]]] = []
+        added = None
         for post, bounds in own.route.slices.items():
             hubs = self._layout.holders(post) if self._contributes else []
             slices.append((HEADER.pack(*own.parts[post][0]), None if bounds == added else bounds[0], hubs))
