@@ -47,6 +47,6 @@ def test_it_may_append_once_it_is_past_the_last_call_that_its_twin_can_have_made
 
 def test_checkpoints_wait_30_s_for_a_new_replica():
     (state := with_replica()).handle(m.Lost(2, "it died", NoBetterCause("it died")))
-    assert state.holds_checkpoints
+    assert state.checkpoint_holds
     report_for(state, 31, c0=66, c1=66)
-    assert not state.holds_checkpoints
+    assert not state.checkpoint_holds

@@ -149,3 +149,17 @@ def test_a_replica_that_draws_level_while_the_gang_stands_still_is_not_behind():
     instructions += state.handle(m.Ticked(False, True, None))
     notes = [each.text for each in kinds(instructions, m.Note)]
     assert notes == ["has a replica of rank 0 on node n2"]
+
+
+@pytest.mark.parametrize(("has_room", "kept_s"), [(True, 1), (False, 10)])
+def test_a_replica_that_lags_is_kept_longer_if_a_new_one_would_find_no_place(has_room, kept_s):
+    state = with_replica()
+    report_for(state, m.TICK_S, c0=1, c1=1, c2=1)
+    [place] = kinds(state.handle(m.Stepped(0, 1, 0.01)) + state.handle(m.Ticked()), m.Place)
+    state.handle(m.Placed(place.replica, "n3") if has_room else m.Refused(place.replica, "there is no room"))
+    for tick in range(1, 200):
+        for id, calls in (0, 20), (1, 20), (2, 5):
+            state.handle(m.Reported(id, RelayProgress(9, 20 * tick, calls * tick, 0, calls, 0.24, {})))
+        if drops := kinds(state.handle(m.Ticked(False, True, None)), m.Drop):
+            break
+    assert drops[0].replica == 2 and kept_s < 0.75 * tick * m.TICK_S < kept_s + 1

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence, Set
 from contextlib import AbstractContextManager
 from functools import partial
 from typing import Protocol
@@ -41,8 +41,8 @@ class SavingRun(Protocol):
 class Saver:
     """Owns one generation's staged checkpoints, until it has deleted them from the members' stores.
 
-    It saves one at a time, and a newer checkpoint replaces one that is waiting. A failure to save never stops
-    training, unless the checkpoint is the final one or the generation is over.
+    It saves one at a time, and a newer checkpoint replaces one that is waiting, unless it is held for longer.
+    A failure to save never stops training, unless the checkpoint is the final one or the generation is over.
     """
 
     def __init__(
@@ -58,8 +58,9 @@ class Saver:
         self.has_final = False
         self._session, self._owner, self._member_nodes, self._group = session, owner, member_nodes, group
         self._assembler = CheckpointAssembler(len(member_nodes))
-        self._waiting: StagedCheckpoint | None = None
-        self._is_held, self._has_work = False, asyncio.Event()
+        self._waiting: list[tuple[StagedCheckpoint, Set[Hashable]]] = []  # At most two, with their holds.
+        self._holds: Set[Hashable] = set()
+        self._has_work = asyncio.Event()
         self._awaited_answer: tuple[int, asyncio.Future[float]] | None = None
         self._stalled = False
         self._retry_at = self._retry_delay_s = 0.0
@@ -86,25 +87,35 @@ class Saver:
         for notice in taken.notices:
             self._owner.warn_once(notice, notice)
         if staged := self._assembler.add(taken):
-            if self._waiting:
-                self._delete(self._waiting)
-            self._waiting, self.has_final = staged, staged.final
+            keeps_oldest = bool(self._waiting) and self._waiting[0][1] != self._holds
+            while len(self._waiting) > keeps_oldest:
+                self._delete(self._waiting.pop()[0])
+            self._waiting.append((staged, self._holds))
+            self.has_final = staged.final
             self._has_work.set()
 
-    def hold(self, is_held: bool) -> None:
-        """While it is held, it begins to save nothing, and training goes on."""
-        self._is_held = is_held
-        if is_held:
+    def hold(self, holds: Set[Hashable]) -> None:
+        """A checkpoint waits for the holds that stood when it was staged. Training goes on."""
+        self._holds, self._waiting = holds, [(staged, its & holds) for staged, its in self._waiting]
+        if holds:
             self._answer()
-        elif self._waiting:
+        if self._waiting:
             self._has_work.set()
+
+    def _take_newest_free(self) -> StagedCheckpoint | None:
+        newest = None
+        while self._waiting and not self._waiting[0][1]:
+            if newest:
+                self._delete(newest)
+            newest = self._waiting.pop(0)[0]
+        return newest
 
     def discard(self, taken: SnapshotTaken) -> None:
         if names := [name for part in taken.parts for _, name in part.objects]:
             self._session.collector.delete(self._node_of(taken.sender), names)
 
     def answer_to(self, taken: SnapshotTaken) -> asyncio.Future[float] | float:
-        if taken.sender.rank or taken.state.value or self._stalled or self._is_held:
+        if taken.sender.rank or taken.state.value or self._stalled or self._holds:
             return self._owner.pace.interval_s
         self._answer()
         self._awaited_answer = taken.serial, asyncio.get_running_loop().create_future()
@@ -114,10 +125,10 @@ class Saver:
         """Return the final artifact once it is saved. Raises `GenerationLostError` if a commit is refused."""
         try:
             while True:
-                while self._is_held or not (staged := self._waiting):
+                while not (staged := self._take_newest_free()):
                     self._has_work.clear()
                     await self._has_work.wait()
-                self._waiting, began = None, time.monotonic()
+                began = time.monotonic()
                 self._warn_of_obstacle(staged)
                 if (staged.final or staged.resumable) and not staged.is_whole:
                     raise GenerationLostError("a snapshot lacked a blob that a replaced member had kept")

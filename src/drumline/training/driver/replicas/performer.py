@@ -229,7 +229,7 @@ class Replicas:
     def handle(self, event: m.Event) -> None:
         instructions = self.state.handle(event)
         if instructions or isinstance(event, m.Ticked | m.LoopEnded | m.Closing):
-            self._host.saver.hold(self.state.holds_checkpoints)
+            self._host.saver.hold(self.state.checkpoint_holds)
         for instruction in instructions:
             self._perform(instruction)
         if isinstance(event, m.LoopEnded) or any(isinstance(each, m.Drop | m.Lead) for each in instructions):

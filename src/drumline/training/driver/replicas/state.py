@@ -3,6 +3,7 @@
 Events enter through `ReplicasState.handle`, which returns instructions for `performer.py`.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import count
@@ -66,7 +67,8 @@ class ReplicasState:
         self._leaves_slow_nodes = bool(slow_teams) and not keeps_replicas
         self._checks = Backoff(timing.CHECK_AGAIN_S)
         self._shunned: dict[str, float] = {}  # Until when.
-        self._now_s = self._no_room_until_s = self._refused_s = self._waited_s = self._troubled_s = 0.0
+        self._now_s = self._no_room_until_s = self._waited_s = self._troubled_s = 0.0
+        self._refused_s = -math.inf  # When a replica last found no place.
         self._received = 0  # By the relay that is furthest ahead.
         self._keeps_rows = False  # Whether a node will read again the rows that it fetches now.
         self._has_stepped = self._is_ending = self._wants_relays = self._spans_machines = False
@@ -75,10 +77,11 @@ class ReplicasState:
         self._out: list[m.Instruction] = []
 
     @property
-    def holds_checkpoints(self) -> bool:
-        """A lost replica may not have compared all that counted, and its survivor goes on alone."""
-        may_get_replicas = not self._is_ending and self._now_s >= self._no_room_until_s
-        return may_get_replicas and any(self._now_s < team.unchecked_until_s for team in self.teams)
+    def checkpoint_holds(self) -> set[tuple[Team, float]]:
+        """One for each lost replica. It may not have compared all that counted, and its survivor is alone."""
+        if self._is_ending or self._now_s < self._no_room_until_s:
+            return set()
+        return {(team, team.unchecked_until_s) for team in self.teams if self._now_s < team.unchecked_until_s}
 
     @property
     def is_calm(self) -> bool:
@@ -554,7 +557,8 @@ class ReplicasState:
             if self._is_silent(twin) or not (self._is_silent(replica) or (is_ahead and lag_s > m.TICK_S)):
                 continue
             own, twins, longest_s = replica.recent, twin.recent, timing.LONGEST_LAG_S
-            if own.lacks_rows_beside(twins):  # So would a new replica.
+            # A new replica would lack the rows too, or find no place.
+            if own.lacks_rows_beside(twins) or self._now_s < self._refused_s + timing.CROWDED_S:
                 longest_s = timing.LONGEST_HEIRS_LAG_S
             elif own.calls > twins.calls / 2 and own.own <= timing.NEAR_PACE * self._step_s(second, twins):
                 longest_s *= 2

@@ -15,6 +15,7 @@ RACE_S, LEAST_GAIN = 1.0, 0.125  # Of a step.
 SHUNNED_S, SHUNNED_BY_REPLICAS_S = 120.0, 20.0  # A node whose replica fell behind or silent.
 # After an attempt, a team's next one waits. The wait doubles each time, and halves with each calm spell.
 FIRST_WAIT_S, FIRST_REPLICA_WAIT_S, LONGEST_WAIT_S, CALM_S = 4.0, 0.5, 600.0, 60.0
+CROWDED_S = 60.0  # After a replica has found no place, no other is taken to be free for so long.
 NO_ROOM_WAIT_S, CHECK_AGAIN_S = 4.0, 10.0
 # With fewer slots than this many times the gang's, replicas wait for the rows. See journal/steps.md.
 AMPLE_SLOTS = 3
