@@ -1,5 +1,7 @@
 # Reading around a slow store
 
+**Detours are deleted. Their last commit is 49438fbc.** They never ran on real machines. In the simulator they saved 2 to 5 s of about 115, and 19 if the machine was robbed only in the tail. The tails at 40 TB were 50 s of a night of 20 hours.
+
 ## The problem
 
 [At 40 TB](where-the-time-goes.md), about 50 s of preprocessing were tails in which many tasks read from one machine whose host stole its time. That machine fell behind with its buckets, so all free slots helped with them, and all read from its store.

@@ -73,6 +73,14 @@ A single loss then needs no map before its reducers. Neither half helps alone: w
 The most that was stashed at once did not change. In `no-room-10` with `--seconds 90 --gb 0.5`, at a load of about 37, the first step came after 112 s without them and 55 s with them, and the job took 188 and 142 s.
 Each is one run, and both had the same bits. The second had three restarts and the first one.
 
+A later review would have deleted reserves and doubling. Each was then left out alone, on 30 new seeds of the storm's shape. Both gain, so both stay.
+
+| Simulated seconds: the mean and its standard error | A loss every 10 s | 5 s |
+|---|---|---|
+| With both | 31.6 ± 0.3 | 47.0 ± 0.9 |
+| Without reserves | 37.1 ± 0.7 | 61.6 ± 2.4 |
+| Without doubling | 32.7 ± 0.6 | 52.1 ± 1.8 |
+
 ## What is in the way
 
 Reserves are kept for each pair of a reducer and a map, so only up to 65,536 pairs, and not for a lazy second pass. At 40 TB a gang relies on [copies of its next rows](next-rows.md) instead.

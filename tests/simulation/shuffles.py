@@ -14,7 +14,7 @@ from unittest import mock
 from drumline.data.operators.work import Output, Part, StashObject
 from drumline.data.planner.shuffles import maps_in_a_run
 from drumline.data.planner.sizes import even_runs
-from drumline.data.scheduler import detours, effects, ready_queue, stashes, stragglers
+from drumline.data.scheduler import effects, ready_queue, stashes, stragglers
 from drumline.data.scheduler import scheduler as s
 from drumline.data.scheduler.stage import Buckets, Needs, Site, Span, Stage
 from drumline.runtime.nodes.health import NodeHealth
@@ -68,7 +68,7 @@ class Night:
 
     def stage(self, name, needs, seconds, is_broadcast=False):
         self.scheduler.open(stage := Stage(name, name, needs, is_broadcast))
-        self.seconds[stage], stage.runs_singly, stage.is_pure = seconds, True, name != "pairs"
+        self.seconds[stage], stage.runs_singly = seconds, True
         return stage
 
     def reducers(self):
@@ -181,14 +181,11 @@ class Night:
         copied = {each for each in wanted if each[0].is_broadcast and each[0].holders[0] in self.held}
         require(not is_run or found | copied == wanted, "inputs", f"{stage.name} {task} began without some")
         sources = {source.holders[at] for source, at in found} | ({stash.node} if stash else set())
-        seconds = self.seconds_of(executor, stage, found) * self.random.uniform(0.9, 1.1)
+        seconds = self.seconds[stage] * self.random.uniform(0.9, 1.1)
         seconds *= 1 if is_run else STASH_SHARE_OF_TASK
         sources.add(self.node_of[executor])
         self.calls[executor] = call = effect, sources
         self.world.after(seconds, self.end, call, found)
-
-    def seconds_of(self, executor, stage, found):
-        return self.seconds[stage]
 
     def end(self, call, found):
         executor, stage, task, *_ = effect = call[0]
@@ -206,43 +203,6 @@ class Night:
             if stage.name == "rows" and task not in stage.missing:  # It gets a second copy.
                 self.scheduler.retire(stage, task)
         self.decide()
-
-
-class RobbedNight(Night):
-    """From some moment on, a machine is robbed. Its store's readers share what it can still send."""
-
-    SLOWNESS, READ_S = 3.5, 0.93  # As at 40 TB, where it sent a reducer's 80 MB at 86 MB/s.
-
-    def __init__(self, shape, seed, from_s):
-        super().__init__(shape, seed)
-        self.from_s = from_s
-        self.robbed, self.owed = self.random.choice(sorted(self.held)), {}
-
-    def seconds_of(self, executor, stage, found):
-        if stage.name not in ("split", "pairs") or self.world.now < self.from_s:
-            return self.seconds[stage]
-        if self.node_of[executor] == self.robbed:
-            return self.seconds[stage] * self.SLOWNESS
-        there = sum(source.holders[at] == self.robbed for source, at in found)
-        self.owed[executor] = self.READ_S * there / len(found)
-        return self.seconds[stage]
-
-    def tick(self):
-        self.owed = {each: left for each, left in self.owed.items() if left > 0 and each in self.calls}
-        spare_s = TICK_S
-        for at, executor in enumerate(order := sorted(self.owed, key=self.owed.get)):
-            spare_s -= (sent_s := min(self.owed[executor], spare_s / (len(order) - at)))
-            self.owed[executor] -= sent_s
-        super().tick()
-
-    def end(self, call, found):
-        if self.calls.get(executor := call[0].executor) is call and self.owed.get(executor):
-            return self.world.after(TICK_S / 2, self.end, call, found)
-        return super().end(call, found)
-
-
-def without_detours():
-    return mock.patch.object(detours, "READERS_TO_BLAME", sys.maxsize)
 
 
 def without_stashes():
@@ -295,8 +255,3 @@ def compare(shape, intervals_s, seeds):
 if __name__ == "__main__":
     compare(STORM, (10, 5, 3), range(11))
     compare(SIXTH, (30, 10), range(3))
-    for design in without_detours, contextlib.nullcontext:
-        with design():
-            print(
-                f"robbed, {design.__name__}:", [RobbedNight(SIXTH, seed, 140).run(1000) for seed in range(5)]
-            )

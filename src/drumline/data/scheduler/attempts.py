@@ -54,7 +54,6 @@ class Attempts(Spares):
         self._staffed: Counter[str] = Counter()  # Executors, by each node that has any.
         self._is_queue_behind = False
         self._spoilt: dict[str | TaskId, list[float]] = {}  # When each node or output last lost or was lost.
-        self._detours: set[TaskId] = set()  # Being made again, away from a slow store that has them.
 
     # What happened to executors.
 
@@ -104,7 +103,6 @@ class Attempts(Spares):
         if (state := self._executors.get(executor)) is None or not state.tasks:
             return
         stage, task = state.tasks[0]
-        is_detour = (stage, task) in self._detours
         self._stragglers.finished(stage, state.node, (now - state.since) / state.batch_size)
         self._end_attempt(executor, now)
         setbacks = stage.setbacks.pop(task, [])
@@ -122,10 +120,7 @@ class Attempts(Spares):
                 side.copies.append(state.node)
         if is_first := stage.outputs[task] is None:
             self._undone.clear()
-        if is_detour and task not in stage.missing and output == stage.outputs[task]:
-            self.copied(state.node, stage, task, output)
-            self._swap(stage, task)
-        elif is_detour or task not in stage.missing or not stage.suits(output):  # Perhaps deleted since.
+        if task not in stage.missing or not stage.suits(output):  # Perhaps deleted since.
             self._effects.append(Discard(state.node, stage, task, output))
             self._requeue([(stage, task)])
         elif stage.record(task, output):
@@ -207,7 +202,6 @@ class Attempts(Spares):
                 site.node = None  # Or its tasks would be scattered, and every later loss would take some.
         self.seconds_lost(node)
         self.outputs_lost(node, held := self.held_by(node))
-        self._detours.difference_update(held)
         for stage, task in (lost := list(filter(is_missing, held))):
             stage.lost.add(task)
         for stage in {stage for stage, _ in lost}:
@@ -315,7 +309,6 @@ class Attempts(Spares):
         self.room.promise(state.node, -state.promised.pop(0))
         if not self._attempts[task]:
             del self._attempts[task]
-            self._detours.discard(task)
 
     def _stop(self, executor: str) -> None:
         self._effects.append(Stop(executor))

@@ -141,7 +141,6 @@ class Engine:
 
     def open(self, work: Work) -> None:
         self._work[work.stage.group], self._stages[work.stage.group] = work, work.stage
-        work.stage.is_pure = not work.has_function
         self.scheduler.open(work.stage)
         shown = self.session.progress.stages
         shown.append(work.progress)

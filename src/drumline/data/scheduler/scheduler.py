@@ -3,11 +3,9 @@
 import itertools
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator
 
 from drumline.data.operators.work import SMALL_STORE
 from drumline.data.scheduler.attempts import Attempts
-from drumline.data.scheduler.detours import is_held_up, slow_inputs
 from drumline.data.scheduler.effects import Changed, Effect, Failed, FillStash
 from drumline.data.scheduler.holdings import is_missing
 from drumline.data.scheduler.placement import PlacementPolicy
@@ -53,7 +51,6 @@ class Scheduler(Attempts):
         self._overdue: list[TaskId] = []
         self._at_risk: list[TaskId] = []  # Tasks that idle slots run a second time, without being late.
         self._exposed: list[Stage] = []  # They get reserves, and their lost maps are made ahead of demand.
-        self._slow_inputs: dict[TaskId, list[TaskId]] = {}  # By reader, until it has a backup.
         self._stalled: set[str] = set()  # Nodes with an attempt that is overdue, or has been given a backup.
 
     @property
@@ -85,16 +82,11 @@ class Scheduler(Attempts):
         wanted = self._queue.waiting if self._queue and not self._overdue else 0
         idle_s = self._longest_idle_s(running := {stage for stage, _ in self._attempts}, now)
         may_stop = not (self._held_back or self._seeks_other_node)
-        avoided = {each for inputs in self._slow_inputs.values() for each in inputs}
         for executor, state in list(self._executors.items()):
             if not state.tasks:
                 if now - state.since > idle_s and may_stop and len(self._idle) > wanted and not state.queue:
                     self._stop(executor)
-            elif (stage := state.tasks[0][0]) not in self._stages or not (
-                state.tasks[0] in avoided
-                if state.tasks[0] in self._detours
-                else any(map(is_missing, state.tasks))
-            ):
+            elif (stage := state.tasks[0][0]) not in self._stages or not any(map(is_missing, state.tasks)):
                 state.needless_since = state.needless_since or now
                 if now - state.needless_since > NEEDLESS_S:
                     self._stragglers.observe(stage, state.node, (now - state.since) / state.batch_size)
@@ -116,11 +108,6 @@ class Scheduler(Attempts):
         if self._quiet:
             behind.update(each for each, state in self._executors.items() if state.node in self._quiet)
         self._overdue = [task for task, by in self._attempts.items() if by[-1] in behind] if behind else []
-        self._slow_inputs = {
-            task: inputs for task, inputs in self._slow_inputs.items() if task in self._attempts
-        }
-        if self._idle:
-            self._slow_inputs = slow_inputs(self._held_up(now)) | self._slow_inputs
         late = [self._attempts[task][-1] for task in self._overdue]
         late += [each for attempts in self._attempts.values() if len(attempts) > 1 for each in attempts[:-1]]
         self._stalled = {self._executors[each].node for each in late}
@@ -143,15 +130,6 @@ class Scheduler(Attempts):
         most_full = len(usable) - 1 if is_repair else MOST_FULL * len(usable)
         if full and (len(full) > most_full or self.demanded_bytes() > self.room.free_on(usable)):
             self.give_up(full, size * 2 * self.slots / max(len(self.nodes), 1))  # For two rounds of tasks.
-
-    def _held_up(self, now: float) -> Iterator[tuple[TaskId, str]]:
-        for state in self._executors.values():
-            for stage, task in filter(is_missing, state.tasks[:1]):
-                if (
-                    is_held_up(stage, (now - state.since) / state.batch_size)
-                    and state.node not in self._quiet
-                ):
-                    yield (stage, task), state.node
 
     def _worth_doubling(self, running: set[Stage], now: float) -> list[TaskId]:
         """A loss would have a long task begin again, and a gang waits for a repair's slowest tasks."""
@@ -177,8 +155,6 @@ class Scheduler(Attempts):
             self._compare_room((queue := self._widened_queue()).next_bytes)
         if queue.retries and self._idle:
             self._retry(queue, now)
-        if self._slow_inputs:
-            self._take_detours(queue, now)
         if self._overdue and self._idle:  # A few backups go before new tasks, since a gang may wait for one.
             racing = self._running.total() - len(self._attempts)
             most = self.slots // RACING_SHARE + 1
@@ -221,27 +197,6 @@ class Scheduler(Attempts):
         effects = [*self._effects, *(Changed(*change) for change in self._changed.items())]
         self._changed, self._effects = defaultdict(list), []
         return effects
-
-    def _take_detours(self, queue: ReadyQueue, now: float) -> None:
-        """Second copies stand in for slow inputs, or idle slots make them again. Then readers get backups."""
-        unfit = self._cramped | self._stragglers.slow
-        for reader, inputs in list(self._slow_inputs.items()):
-            if not (is_missing(reader) and self._stages.issuperset(stage for stage, _ in [reader, *inputs])):
-                continue
-            for stage, task in (each for each in inputs if each[1] not in each[0].detoured):
-                if not (holder := stage.holders[task]) or self._swap(stage, task):
-                    stage.detoured.add(task)
-                elif not (queue.has_ready or (stage, task) in self._attempts or blockers_of((stage, task))):
-                    nodes = ((each, self._executors[each].node) for each in self._idle)
-                    if fit := next(
-                        (each for each, node in nodes if node != holder and node not in unfit), None
-                    ):
-                        stage.detoured.add(task)
-                        self._detours.add((stage, task))
-                        self._start(fit, (stage, task), now)
-            is_turned = all(at in stage.detoured and (stage, at) not in self._detours for stage, at in inputs)
-            if is_turned and not self._race([reader], now):
-                del self._slow_inputs[reader]
 
     def _double(self, now: float) -> None:
         """The newest first, since those have the longest to go."""
@@ -395,7 +350,7 @@ class Scheduler(Attempts):
 
     def _race(self, tasks: list[TaskId], now: float) -> list[TaskId]:
         """Give each one more attempt, on another node. Returns those that still wait for one."""
-        waiting, coming = [], self._detours.difference(self._overdue) if self._detours else self._detours
+        waiting = []
         for task in tasks:
             stage, index = task
             attempts = self._attempts.get(task, [])
@@ -403,8 +358,7 @@ class Scheduler(Attempts):
                 continue
             if any(now <= self._executors[each].alone_until for each in attempts):
                 continue
-            is_early = not coming.isdisjoint(self._slow_inputs.get(task, ()))
-            if is_early or not self._idle or (rival := self._rival_for(task)) is None:
+            if not self._idle or (rival := self._rival_for(task)) is None:
                 waiting.append(task)
             elif not (blockers_of(task) or too_trimmed(task)):
                 self._start(rival, task, now, self._executors[attempts[-1]].backups + 1)

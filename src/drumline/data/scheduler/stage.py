@@ -1,7 +1,6 @@
 """What the driver knows of a stage: what each task needs, what it made, and where that is now."""
 
 import itertools
-import math
 from array import array
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -131,13 +130,10 @@ class Stage:
         self.object_bounds: Sequence[int] = ()
         self.failure: BaseException | None = None
         self.durations: deque[float] = deque(maxlen=31)
-        self.calm_s = math.inf  # The lowest median that those have had, once they were several.
         # By task that has not finished since.
         self.setbacks: dict[int, list[Setback]] = {}
         self.runs_singly = False  # Since a setback, as a batch does not show which task is the culprit.
         self.writes_files = False  # A user's function in it has written something.
-        self.is_pure = False  # It calls none of the user's functions.
-        self.detoured: set[int] = set()  # Tasks whose readers have been turned from a slow store, once each.
         self.used_up: set[int] = set()  # Tasks of whose outputs all that the last stage makes is stored.
         self.is_spare = False  # Its outputs are read again only if something is lost.
         self.is_passing = False  # The same holds for each of its blocks once the tasks that read it are done.

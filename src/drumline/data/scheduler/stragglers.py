@@ -30,8 +30,6 @@ class Stragglers:
     def finished(self, stage: Stage, node: str, seconds: float) -> None:
         self.observe(stage, node, seconds)
         stage.durations.append(seconds)
-        if len(stage.durations) >= PACE_TASKS:
-            stage.calm_s = min(stage.calm_s, statistics.median(stage.durations))
 
     def observe(self, stage: Stage, node: str, seconds: float) -> None:
         """An attempt took at least this long."""
