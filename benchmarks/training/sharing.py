@@ -23,8 +23,8 @@ TURNS = [(fault, way) for fault in FAULTS for way in WAYS] * ROUNDS
 
 
 def work(rows: dict) -> np.ndarray:
-    for _ in rows["id"]:
-        time.sleep(PIECE_S * int(os.environ["SLOWNESS"]))
+    for _ in rows["id"]:  # With any other name for this variable, the members would not share.
+        time.sleep(PIECE_S * int(os.environ["DRUMLINE_SLOWNESS"]))
     return np.ones(1)
 
 
@@ -32,7 +32,7 @@ def fit(gang: dl.Gang) -> dict:
     sharing, slow, found = gang._parts.pieces, pieces.SLOW, {}
     for epoch in gang.epochs(len(TURNS)):
         (fault, way), ends = TURNS[epoch.index], []
-        os.environ["SLOWNESS"] = str(SLOWNESS if fault == "a slow member" and gang.rank == 3 else 1)
+        os.environ["DRUMLINE_SLOWNESS"] = str(SLOWNESS if fault == "a slow member" and gang.rank == 3 else 1)
         pieces.SLOW = math.inf if way == "without paces" else slow
         vars(sharing).pop("on_next_batch", None)
         if way == "without early shelving":

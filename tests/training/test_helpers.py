@@ -2,6 +2,7 @@
 
 import calendar
 import enum
+import logging
 import mmap
 import os
 import random
@@ -21,6 +22,7 @@ from drumline.training.collectives import _atomics
 from drumline.training.collectives.waiting import Waiting
 from drumline.training.driver import generation
 from drumline.training.member.map_reduce import helpers
+from drumline.training.member.map_reduce.reach import UNKNOWN, Reach
 from tests.support.waiting import wait_for
 from tests.training.programs import crash_once_saved
 
@@ -247,13 +249,37 @@ def a_patched_layer():
         yield partial(nn.Identity(), 1)
 
 
+def the_rest_of_a_views_array():
+    yield lambda head=np.zeros(10)[:2]: head.base[7]  # noqa: B008
+
+
+def the_rest_of_a_tensors_storage():
+    head = pytest.importorskip("torch").zeros(10)[:2]
+    yield lambda: head.as_strided((10,), (1,))
+
+
+def a_loggers_level():
+    parent, logger = logging.getLogger("helped"), logging.getLogger("helped.child")
+    for step in range(99):
+        parent.setLevel(1 + step)
+        yield lambda: logger.getEffectiveLevel()
+
+
+def a_handlers_level():
+    handler = logging.NullHandler()
+    for step in range(99):
+        handler.setLevel(step)
+        yield lambda: handler.level
+
+
 UNSEEN = [a_librarys_global, an_import_inside, a_global_by_its_name, a_function_behind_native_code]
 UNSEEN += [private_memory, an_open_file, a_hook_on_all_modules, a_hook_on_saved_tensors, a_patched_layer]
+UNSEEN += [the_rest_of_a_views_array, the_rest_of_a_tensors_storage]
 FOLLOWED = [in_place, rebound, there_and_back, globals_and_classes, new_scratch_with_views, cleared_caches]
 FOLLOWED += [members_of_a_set_and_keys, tensors, an_enums_method, a_cached_property]
 FOLLOWED += [a_cached_result_changed_in_place]
 FORKED_ANEW = [a_changing_set, a_librarys_object, a_moving_window, a_librarys_setting]
-FORKED_ANEW += [the_environment, a_patched_library, flushed_tiny_numbers]
+FORKED_ANEW += [the_environment, a_patched_library, flushed_tiny_numbers, a_loggers_level, a_handlers_level]
 
 
 def await_answers(team):
@@ -329,6 +355,32 @@ def test_a_library_that_comes_into_reach_later_ends_the_helpers():
         assert not team.begin(fn, b"", 2**23) and "signal" in team.obstacle
     finally:
         team.end()
+
+
+def test_so_does_a_view_whose_array_the_function_can_reach():
+    team, box = helpers.Helpers(1, work, ALONE), [np.zeros(2)]
+    try:
+        assert team.begin(fn := lambda: box[0].base, b"", 2**23)
+        await_answers(team)
+        assert team.all_answer(answer(fn))
+        box[0] = np.arange(10)[:2]
+        assert not team.begin(fn, b"", 2**23) and "a view" in team.obstacle
+    finally:
+        team.end()
+
+
+@pytest.mark.parametrize("steps", UNSEEN + FOLLOWED + FORKED_ANEW)
+def test_no_other_member_has_the_digest_of_a_function_that_would_give_another_result(steps, request):
+    if steps is a_cached_result_changed_in_place:
+        request.applymarker(pytest.mark.xfail(reason="only the sampled checks compare a cache's results"))
+    functions, reach, results = steps(), Reach(()), {}
+    try:
+        for _, fn in zip(range(4), functions, strict=False):
+            digest = reach.digest(fn, 0)
+            assert digest == UNKNOWN or results.setdefault(digest, answer(fn)) == answer(fn)
+            assert digest == UNKNOWN or steps not in UNSEEN
+    finally:
+        functions.close()
 
 
 def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():

@@ -1,8 +1,10 @@
 """Many small pieces, NumPy's kept draw, a renamed column, and a share with no rows."""
 
+import calendar
 import collections
 import os
 import time
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -97,13 +99,15 @@ def train_differing_for_one_call(where, folder, late):
 
     def fit(gang):
         extra, large, library, partly = {}, np.zeros(100_000), collections.UserList([0]), np.zeros(2)
-        series = pl.Series([0.0])
+        series = pl.Series([0.0]) if where == "series" else [0.0]
+        hidden = {"global": calendar.firstweekday, "variable": partial(os.getenv, "OWN")}.get(where, int)
         huge = np.zeros(2_000_000 if where in ("huge", "huge and equal") else 1)
 
         def sums(rows):
             partly[0] = rows["id"].sum() * (where == "scratch")
             os.close(os.open(f"{folder}/{rows['id'][0]}", os.O_CREAT))
             bias = extra.get("bias", 0) + large[7] + library[0] + partly[1] + series[0] + huge[-1]
+            bias += int(hidden())
             return np.array([len(rows["id"]) * bias, rows["id"].sum()])
 
         for epoch in gang.epochs(1):
@@ -112,6 +116,8 @@ def train_differing_for_one_call(where, folder, late):
                 large[7], library[0], partly[1], series[0], huge[-1] = (
                     own * (where == each) for each in ("large", "library", "scratch", "series", "huge")
                 )
+                calendar.setfirstweekday(int(own * (where == "global")))
+                os.environ["OWN"] = str(int(own * (where == "variable")))
                 extra.update({where: own}) if gang.step == 6 else extra.clear()
                 gang.barrier()  # Every batch has been shelved.
                 is_shared = gang.step == 6 and not gang._parts.pieces.keeps_own
@@ -128,7 +134,9 @@ def train_differing_for_one_call(where, folder, late):
 
 
 @pytest.mark.parametrize("late", [0, 1])
-@pytest.mark.parametrize("where", ["large", "huge", "bias", "library", "series", "scratch"])
+@pytest.mark.parametrize(
+    "where", ["large", "huge", "bias", "library", "series", "scratch", "global", "variable"]
+)
 def test_an_input_that_differs_for_one_call_gives_each_ranks_own_sum_or_stops_the_run(
     where, late, tmp_path, monkeypatch
 ):

@@ -18,7 +18,8 @@ from drumline.training.member.carried.marks import leaves_of
 from drumline.training.member.lockstep.glance import Glance, behind_contents, behind_reader
 from drumline.training.member.map_reduce import libraries, memory
 from drumline.training.member.map_reduce.memory import Span, UnmirroredError
-from drumline.training.member.map_reduce.mirror import TOO_MUCH, Mirror, _are_same, _Pickler
+from drumline.training.member.map_reduce.mirror import TOO_MUCH, Mirror, _Pickler
+from drumline.training.member.map_reduce.reach import are_same
 
 
 class Fingerprint(Mirror):
@@ -130,7 +131,7 @@ class _ByValue(_Pickler):
 
 
 def _holds(held: Mapping[Any, Any], parts: tuple[Any, ...]) -> bool:
-    return _are_same((*held, *held.values()), parts)
+    return are_same((*held, *held.values()), parts)
 
 
 def _fills_its_span(value: Any) -> bool:

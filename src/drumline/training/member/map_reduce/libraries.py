@@ -2,10 +2,11 @@
 
 import enum
 import gc
+import logging
 import os
 import re
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -17,8 +18,8 @@ from drumline.runtime.code.code_names import nested_code
 from drumline.runtime.code.ownership import is_users
 from drumline.runtime.variables.library_settings import NEWEST_LISTED, SETTINGS
 from drumline.training.member.carried.bytecode import global_names, imported_names
-from drumline.training.member.carried.kinds import CACHE, Kind, kind_of, native_base
-from drumline.training.member.map_reduce.memory import UnmirroredError
+from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, kind_of, native_base
+from drumline.training.member.map_reduce.memory import UnmirroredError, is_part
 
 _KNOWN = """numpy torch drumline builtins abc argparse bisect cmath collections contextlib copy dataclasses
     enum functools hashlib heapq itertools json logging math numbers operator os posix posixpath random re
@@ -34,6 +35,8 @@ _IMMUTABLE_TYPE = 1 << 8
 _NAMED = type, BuiltinFunctionType, CACHE
 _COMPILERS = "torch._dynamo", "torch._inductor", "torch.jit."
 _READ_ANY_NAME = frozenset({"globals", "eval", "exec", "__import__"})
+_LEAVE_AN_ARRAY = frozenset({"base", "as_strided"})  # For the memory around a view.
+_LEAVE_A_TENSOR = frozenset({"_base", "as_strided", "as_strided_", "storage", "untyped_storage"})
 _TORCH_HOOKS = [f"_global_{each}_hooks" for each in ("forward", "forward_pre", "backward", "backward_pre")]
 
 
@@ -88,6 +91,45 @@ def imports_of(fn: Any) -> list[Any]:
     return [sys.modules.get(f"{base}.{name}".strip(".")) for name in names for base in bases]
 
 
+def names_in(reached: Iterable[Any]) -> set[str]:
+    """Those of the functions among them, and all by which the user's can get at an attribute."""
+    named: list[object] = []
+    for fn in (each for each in reached if type(each) in (FunctionType, BuiltinFunctionType)):
+        named.append(fn.__name__)
+        for code in nested_code(fn.__code__) if type(fn) is FunctionType and is_users(_module_of(fn)) else ():
+            named += *code.co_names, *code.co_consts
+    return {name for name in named if type(name) is str}
+
+
+def refuse_open_view(array: Any, names: set[str]) -> None:
+    """Only a view's own bytes are copied and compared."""
+    ways = _LEAVE_AN_ARRAY if isinstance(array, np.ndarray) else _LEAVE_A_TENSOR
+    if not ways.isdisjoint(names) and is_part(array):
+        raise UnmirroredError(f"a view, and names {min(ways & names)}, which leads to the memory around it")
+
+
+def readers_of_state(reached: Iterable[Any]) -> list[Callable[[], object]]:
+    """For what those known libraries hold that are read only if the function reaches them."""
+    readers: list[Callable[[], object]] = []
+    for each in reached:
+        if _module_of(each).partition(".")[0] == "logging":
+            readers += [] if _levels in readers else [_levels]
+            readers += (
+                [] if callable(each) or isinstance(each, ModuleType) else [partial(_plain_values, each)]
+            )
+    return readers
+
+
+def _levels() -> object:
+    loggers = logging.root, *logging.root.manager.loggerDict.values()
+    levels = [(each.name, each.level) for each in loggers if isinstance(each, logging.Logger) and each.level]
+    return logging.root.manager.disable, sorted(levels)
+
+
+def _plain_values(obj: Any) -> object:
+    return [(name, each) for name, each in getattr(obj, "__dict__", {}).items() if type(each) in PLAIN]
+
+
 def readers_of_names(reached: list[Any]) -> list[Callable[[], list[Any]]]:
     """A program may assign to a name in a library's module or class, as in `F.gelu = F.relu`."""
     codes = (code for each in reached if type(each) is FunctionType for code in nested_code(each.__code__))
@@ -120,10 +162,16 @@ def _is_caches_index(obj: Any) -> bool:
     return type(obj) is dict and "functools._lru_list_elem" in map(class_of, obj.values())
 
 
-def settings() -> list[object]:
+def reads_variables(reached: Iterable[Any]) -> bool:
+    """Those of the environment."""
+    return any(_module_of(each) in ("os", "posix", "posixpath") for each in reached)
+
+
+def settings(with_variables: bool = True) -> list[object]:
     """The state of the known libraries, and of the process, that can change a result."""
     found = [each.read(module) for (name, _), each in SETTINGS.items() if (module := sys.modules.get(name))]
-    found.append(vars(os.environ)["_data"].copy())
+    if with_variables:
+        found.append(vars(os.environ)["_data"].copy())
     with suppress(OSError):
         found.append(os.getcwd())
     if torch := sys.modules.get("torch"):

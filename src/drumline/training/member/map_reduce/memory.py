@@ -47,6 +47,13 @@ def is_plain(array: Any) -> bool:
     return is_usual and not (array.is_quantized or array.is_conj() or array.is_neg())
 
 
+def is_part(array: Any) -> bool:
+    """Whether its memory belongs to another array, which may have more."""
+    if isinstance(array, np.ndarray):
+        return array.base is not None
+    return bool(array._is_view() or array.untyped_storage().nbytes() > array.nbytes)
+
+
 def layout_of(array: Any) -> tuple[Any, ...]:
     if isinstance(array, np.ndarray):
         return array.dtype, array.shape, array.strides

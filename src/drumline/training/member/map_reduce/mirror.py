@@ -6,9 +6,9 @@ import mmap
 import pickle
 import sys
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
-from operator import attrgetter, is_
+from operator import attrgetter
 from types import BuiltinFunctionType, CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -20,7 +20,7 @@ from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, contents,
 from drumline.training.member.carried.walk import is_unordered, walk
 from drumline.training.member.map_reduce import libraries, memory
 from drumline.training.member.map_reduce.memory import Regions, Span, UnmirroredError
-from drumline.training.member.map_reduce.reach import ENTRY_BYTES, Reader, UnreadableError
+from drumline.training.member.map_reduce.reach import ENTRY_BYTES, Reader, UnreadableError, are_same
 
 ALIGNMENT = 64
 TOO_MUCH = "too much state, or an object that cannot be pickled"
@@ -66,7 +66,11 @@ class Mirror:
             more += libraries.further(obj)
             more += [vars(obj)] if libraries.class_of(obj) == _GANG else []
             edges.update({("<more>", at): each for at, each in enumerate(more) if type(each) not in PLAIN})
-        self._fixed += libraries.readers_of_names(list(self._known.values()))
+        self._names = libraries.names_in(reached := list(self._known.values()))
+        self._fixed += libraries.readers_of_names(reached)
+        self._marks += libraries.readers_of_state(reached)
+        for each in *self._shaped, *(tensor for tensor, _, _ in self._tensors):
+            libraries.refuse_open_view(each, self._names)
         self._filled = len(self._holders)
         for each in self._empty:
             self._hold(each, "mapping")
@@ -98,7 +102,7 @@ class Mirror:
 
     def _check_unchanged(self) -> list[tuple[Any, Any]]:
         """Of all that cannot be sent. Returns the tensors that have other data."""
-        is_same = self._memory_now() == self._memory and _are_same(self._fixed_now(), self._kept)
+        is_same = self._memory_now() == self._memory and are_same(self._fixed_now(), self._kept)
         if not is_same or self._mark() != self._marked:
             raise UnmirroredError(
                 "a set, a cache, a hook, or a library's object or setting that keeps changing"
@@ -235,7 +239,7 @@ class Mirror:
     def _changes(self) -> Iterator[tuple[int, Mapping[Any, Any]]]:
         holders = self._holders if any(self._empty) else self._holders[: self._filled]
         for index, (read, _, _, then) in enumerate(holders):
-            if not _are_same((*(now := read()), *now.values()), then):
+            if not are_same((*(now := read()), *now.values()), then):
                 yield index, now
 
     def _write(self, at: int, data: Any) -> int:
@@ -252,10 +256,6 @@ class Mirror:
 
 def _holder(read: Callable[[], Mapping[Any, Any]], write: Callable[[Mapping[Any, Any]], object]) -> _Holder:
     return _Holder(read, write, held := read(), (*held, *held.values()))
-
-
-def _are_same(these: Sequence[Any], those: Sequence[Any]) -> bool:
-    return len(these) == len(those) and all(map(is_, these, those))
 
 
 def can_be_mirrored(fn: Any, most_bytes: int) -> bool:
@@ -306,6 +306,7 @@ class _Pickler(pickle.Pickler):
         if kind == "array" and memory.is_plain(obj) and not (kinds.extras(obj) or arrays.hooks_of(obj)):
             role, requires_grad, grad = arrays.autograd_of(obj) or ("", False, None)
             if role != "result":
+                libraries.refuse_open_view(obj, self._mirror._names)
                 self.spans.append(span := memory.span_of(obj))
                 state = (
                     {"requires_grad": requires_grad, "grad": grad}

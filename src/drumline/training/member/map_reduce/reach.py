@@ -1,8 +1,9 @@
 """One digest of all that a function can reach. Members whose digests are equal compute a piece alike."""
 
+import os
 import pickle
 import warnings
-from collections.abc import Container
+from collections.abc import Callable, Container, Sequence
 from functools import lru_cache, partial
 from operator import is_
 from types import BuiltinFunctionType, FunctionType, ModuleType
@@ -16,6 +17,7 @@ from drumline.training.member.carried.digests import array_digest
 from drumline.training.member.carried.kinds import CACHE, PLAIN, Kind, contents, extras, kind_of
 from drumline.training.member.carried.marks import is_flat
 from drumline.training.member.carried.walk import Path, walk
+from drumline.training.member.map_reduce import libraries, memory
 from drumline.training.member.map_reduce.inputs import dotted
 
 UNKNOWN = 0  # It counts as equal to no digest.
@@ -37,18 +39,20 @@ class Reach:
         self._parts: list[Any] = []  # What the function and they held in the last walk.
         self._values: list[Any] = []
         self._opaque: list[tuple[Any, Kind]] = []  # These can change while their holders show nothing.
+        self._unwalked: list[Callable[[], object]] = []  # They read what libraries and the process hold.
+        self._names = _LibraryNames()
         self._layout = b""
 
     def digest(self, fn: Any, result_bytes: int) -> int:
         reader = Reader(MOST_BYTES + MOST_RESULTS * result_bytes)
         try:
-            parts = self._parts_now(fn)
-            if len(parts) != len(self._parts) or not all(map(is_, parts, self._parts)):
+            if not are_same(self._parts_now(fn), self._parts):
                 self._walk(fn, reader)
             reader.write(self._layout)
             for obj, kind in self._opaque:
                 reader.add_array(obj) if kind == "array" else reader.add_pickle(obj)
-        except UnreadableError:
+            reader.write(repr([libraries.settings(False), *[read() for read in self._unwalked]]).encode())
+        except (UnreadableError, memory.UnmirroredError):
             return UNKNOWN
         return reader.digest.intdigest()
 
@@ -63,14 +67,18 @@ class Reach:
                 parts += obj.__code__, obj.__defaults__, obj.__kwdefaults__, *(obj.__closure__ or ())
             elif each == "array":
                 parts += arrays.autograd_of(obj) or ()
-        return parts
+        return parts + self._names.values()
 
     def _walk(self, fn: Any, reader: "Reader") -> None:
         self._holders, self._parts, self._values, self._opaque = [], [], [], []
         order: dict[int, int] = {}
         children: list[Any] = []
+        reached: list[Any] = []
         for path, obj, kind, held, edges, _ in walk({"fn": fn}, partial(self._classify, reader)):
             reader.spend(OBJECT_BYTES)
+            reached.append(obj)
+            if type(obj) is not CACHE:
+                edges.update({("<more>", at): each for at, each in enumerate(libraries.further(obj))})
             if kind in ("array", "whole", "generator"):
                 self._opaque.append((obj, kind))
                 if kind == "array" and (autograd := arrays.autograd_of(obj)):
@@ -85,6 +93,12 @@ class Reach:
                 edges.update({("<key>", at): key for at, key in enumerate(held) if type(key) not in PLAIN})
             order[id(obj)] = len(order)
             children += edges.values()
+        names = libraries.names_in(reached)
+        for each in (obj for obj, kind in self._opaque if kind == "array" and memory.is_plain(obj)):
+            libraries.refuse_open_view(each, names)
+        self._values.append(self._names.shown_for(reached))
+        self._unwalked = libraries.readers_of_state(reached)
+        self._unwalked += [_variables] if libraries.reads_variables(reached) else []
         # The walk yields an object once, so this shows which one each further name means.
         self._values.append([order.get(id(each)) for each in children])
         layout = Reader(MOST_BYTES)
@@ -96,6 +110,8 @@ class Reach:
         cls, kind = type(obj), kind_of(obj)
         if kind in ("array", "value") and dotted(path) in self._scratch:
             return "value"
+        in_fork = libraries.kind_in_fork(obj)  # It refuses a library whose own state cannot be read.
+        kind = in_fork if kind == "value" else kind
         if len(path) > 1 and kind not in ("value", "fixed") and cls not in (tuple, np.ndarray):
             self._holders.append((obj, kind))
         self._values += path[-1], cls.__name__
@@ -103,14 +119,35 @@ class Reach:
             self._values.append(repr(obj))
         elif cls is FunctionType:
             self._values += obj.__code__.co_qualname, obj.__code__.co_firstlineno, obj.__code__.co_linetable
-        elif kind == "fixed" and cls.__module__.startswith(("polars", "pyarrow")):
-            return "whole"
         elif issubclass(cls, type | ModuleType | BuiltinFunctionType):
             self._values.append(obj.__name__)
         elif kind in ("mapping", "sequence", "link") and is_flat(obj) and obj:
             reader.spend(ENTRY_BYTES * len(obj))
             return "whole"
         return kind
+
+
+class _LibraryNames:
+    """What is bound to those that a function uses. The slow search is repeated only for other code."""
+
+    def __init__(self) -> None:
+        self._readers: list[Callable[[], list[Any]]] = []
+        self._found_for: list[Any] = []
+        self._shown: list[Any] = []
+
+    def values(self) -> list[Any]:
+        return [each for read in self._readers for each in read()]
+
+    def shown_for(self, reached: list[Any]) -> list[Any]:
+        """In a form that is equal in every process."""
+        code = list(map(_code_of, reached))
+        if not are_same(code + self.values(), self._found_for):
+            self._readers = libraries.readers_of_names(reached)
+            self._found_for = code + (values := self.values())
+            self._shown = [
+                each if type(each) in PLAIN else getattr(each, "__name__", None) for each in values
+            ]
+        return self._shown
 
 
 class Reader:
@@ -136,8 +173,6 @@ class Reader:
             self.digest.update(f"{array.dtype}{array_digest(array)}".encode())
 
     def add_pickle(self, obj: Any, is_tree: bool = False) -> None:
-        if hasattr(type(obj), "estimated_size"):  # Polars would copy all of it before the first write.
-            self.spend(obj.estimated_size())
         pickler = pickle.Pickler(self, 5, buffer_callback=lambda buffer: self.write(buffer.raw()))
         pickler.fast = is_tree  # It then does not show which equal strings are one object.
         try:
@@ -145,6 +180,21 @@ class Reader:
                 pickler.dump(obj)
         except Exception as error:  # A library's pickle may raise anything.
             raise UnreadableError from error
+
+
+def are_same(these: Sequence[Any], those: Sequence[Any]) -> bool:
+    return len(these) == len(those) and all(map(is_, these, those))
+
+
+def _code_of(obj: Any) -> Any:
+    if (cls := type(obj)) is FunctionType:
+        return obj.__code__
+    return obj if issubclass(cls, type | ModuleType) else cls
+
+
+def _variables() -> object:
+    """Drumline's own differ between any two processes."""
+    return sorted(each for each in os.environ.items() if not each[0].startswith("DRUMLINE_"))
 
 
 @lru_cache(256)
