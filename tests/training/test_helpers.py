@@ -312,29 +312,6 @@ def test_a_helper_sees_what_the_member_would(steps, monkeypatch):
         functions.close()
 
 
-@pytest.mark.parametrize("steps", FOLLOWED + FORKED_ANEW)
-def test_after_calls_that_changed_nothing_nothing_is_computed_from_the_guess(steps, monkeypatch):
-    def work(fn, order):
-        computed.write(seen := answer(fn))
-        return seen, 1
-
-    monkeypatch.setattr(helpers, "FREE_STARTS", 99)
-    computed = mmap.mmap(-1, 2**20)
-    team, functions = helpers.Helpers(1, work, ALONE), steps()
-    try:
-        for _, fn in zip(range(4), functions, strict=False):
-            for _ in range(4):
-                computed[:] = bytes(len(computed))
-                assert team.begin(fn, b"", 2**23), team.obstacle
-                await_answers(team)
-                assert team.all_answer(expected := answer(fn)), team.obstacle
-                assert computed[:].strip(b"\0") == expected
-        assert steps is not an_enums_method or team._mirror._guess
-    finally:
-        team.end()
-        functions.close()
-
-
 @pytest.mark.parametrize("steps", UNSEEN)
 def test_state_that_cannot_be_followed_gets_no_helpers(steps):
     team, functions = helpers.Helpers(1, work, ALONE), steps()

@@ -21,9 +21,8 @@ from drumline.training.member.map_reduce.mirror import Mirror
 FREE_STARTS, SHARE_FOR_STARTS = 4, 0.02  # After these, starts and failures take this share of the time.
 # A fork can inherit a lock that another thread held. It gets this long, and a multiple of the member's time.
 PATIENCE_S, PATIENCE = 5.0, 10
-_LINE, _VERDICT = 128, 64
+_LINE = 128
 _ANSWER = slice(8, 24)  # In the line of the member, and then of each helper.
-_UNDECIDED, _WRONG, _RIGHT = range(3)  # Of the message. None of the user's code runs on a guess.
 # Given the function and an order, it computes pieces. It gives the answer and their number.
 Work = Callable[[Any, bytes], tuple[bytes, int]]
 
@@ -56,12 +55,6 @@ class Helpers:
         try:
             if not self._mirror:
                 return self._start(fn, order, most_bytes)
-            if self._mirror.send_guess(order):  # They wake and read it while the member checks it.
-                self._ring(_UNDECIDED)
-                is_right = self._mirror.is_right(fn)
-                _atomics.store(self._bell, _VERDICT, _RIGHT if is_right else _WRONG, True)
-                if is_right or not self.all_answer(b""):
-                    return is_right
             self._mirror.send(fn, order)
         except UnmirroredError as error:
             had_started = bool(self._mirror)
@@ -118,8 +111,7 @@ class Helpers:
             os.close(process.answers)
             os.close(process.lifeline)
 
-    def _ring(self, verdict: int = _RIGHT) -> None:
-        _atomics.store(self._bell, _VERDICT, verdict)
+    def _ring(self) -> None:
         self._calls, self._began = self._calls + 1, monotonic()
         self._owing = {each.answers for each in self._processes}
         for line in self._answers:
@@ -179,10 +171,7 @@ class Helpers:
                 self._waiting.unbind()
                 self._calls = _atomics.add(self._bell, 0, 0)
                 if self._claim(seat):
-                    message = mirror.receive()
-                    _atomics.wait_until(self._bell, _VERDICT, _WRONG, 0)
-                    is_right = _atomics.add(self._bell, _VERDICT, 0) == _RIGHT
-                    answer, pieces = self._work(*message) if is_right else (b"", 0)
+                    answer, pieces = self._work(*mirror.receive())
                     os.write(answers, answer + bytes([pieces]))
                     mirror.rewind()
         finally:

@@ -78,27 +78,26 @@ class Mirror:
         self._regions, self._new = Regions((span[0], memory.bytes_at(span)) for span in spans), Regions(())
         self._entry_bytes = ENTRY_BYTES * sum(len(each.at_fork) for each in self._holders)
         self._marked, self._kept, self._memory = self._mark(), self._fixed_now(), self._memory_now()
-        self._sent, self._changed_bytes = b"", 0
-        self._guess: bytes | None = None
         self._message = np.frombuffer(mmap.mmap(-1, most_bytes), np.uint8)
         self._own = np.frombuffer(mmap.mmap(-1, most_bytes, mmap.MAP_PRIVATE), np.uint8)
 
     def send(self, fn: Any, order: bytes) -> None:
         """In the member, while no helper reads."""
-        changes, spans = self._describe(fn)
-        self._write_message(changes, spans, order)
-        self._guess = changes if changes == self._sent and not spans else None
-        self._sent = changes
-
-    def send_guess(self, order: bytes) -> bool:
-        """If the last step changed only the arrays' bytes, it sends those. `is_right` must then follow."""
-        if self._guess is None or self._memory_now() != self._memory:
-            return False
-        self._write_message(self._guess, [], order)
-        return True
-
-    def is_right(self, fn: Any) -> bool:
-        return self._describe(fn) == (self._guess, [])
+        moved, pickler = self._check_unchanged(), _Pickler(changes := io.BytesIO(), self)
+        try:
+            pickler.dump((fn, changed := dict(self._changes()), moved))
+        except (pickle.PicklingError, TypeError, AttributeError, ValueError, RecursionError) as error:
+            raise UnmirroredError(TOO_MUCH) from error
+        at, places = ALIGNMENT, []
+        for _, data in self._regions.all:
+            at = self._write(at, data)
+        for start, end in memory.merged(each for each in pickler.spans if self._regions.find(each) is None):
+            places.append((start, at := at + (start - at) % ALIGNMENT, at + end - start))
+            at = self._write(at, memory.bytes_at((start, end)))
+        end = self._write(at, np.frombuffer(pickle.dumps((places, changes.getvalue(), order)), np.uint8))
+        if end + self._entry_bytes + ENTRY_BYTES * sum(map(len, changed.values())) > self._most_bytes:
+            raise UnmirroredError(TOO_MUCH)
+        self._message[:8].view(np.int64)[0] = at
 
     def _check_unchanged(self) -> list[tuple[Any, Any]]:
         """Of all that cannot be sent. Returns the tensors that have other data."""
@@ -108,31 +107,6 @@ class Mirror:
                 "a set, a cache, a hook, or a library's object or setting that keeps changing"
             )
         return [(each, each.data) for each, _, layout in self._tensors if memory.layout_of(each) != layout]
-
-    def _describe(self, fn: Any) -> tuple[bytes, list[Span]]:
-        """The difference from the fork, and the memory of the new arrays."""
-        moved = self._check_unchanged()
-        pickler = _Pickler(changes := io.BytesIO(), self)
-        try:
-            pickler.dump((fn, changed := dict(self._changes()), moved))
-        except (pickle.PicklingError, TypeError, AttributeError, ValueError, RecursionError) as error:
-            raise UnmirroredError(TOO_MUCH) from error
-        self._changed_bytes = ENTRY_BYTES * sum(map(len, changed.values()))
-        return changes.getvalue(), memory.merged(
-            each for each in pickler.spans if self._regions.find(each) is None
-        )
-
-    def _write_message(self, changes: bytes, spans: list[Span], order: bytes) -> None:
-        at, places = ALIGNMENT, []
-        for _, data in self._regions.all:
-            at = self._write(at, data)
-        for start, end in spans:
-            places.append((start, at := at + (start - at) % ALIGNMENT, at + end - start))
-            at = self._write(at, memory.bytes_at((start, end)))
-        end = self._write(at, np.frombuffer(pickle.dumps((places, changes, order)), np.uint8))
-        if end + self._entry_bytes + self._changed_bytes > self._most_bytes:
-            raise UnmirroredError(TOO_MUCH)
-        self._message[:8].view(np.int64)[0] = at
 
     def receive(self) -> tuple[Any, bytes]:
         """In a helper. Returns what `send` was given."""
