@@ -439,7 +439,7 @@ def rows():
 def let_helpers_go_first(gang):
     """Returns a function that says how often they were started."""
     pieces, member = gang._parts.pieces, os.getpid()
-    compute = pieces._loop.compute
+    compute, pieces.lockstep.is_due = pieces._loop.compute, lambda *_: False  # Forks would take their place.
 
     def late(*arguments):
         for team in pieces._helping._helpers.values():
