@@ -35,6 +35,19 @@ def test_the_teams_with_the_longest_turns_are_answered_first():
     assert order_after(SORT_EVERY + 1, [9, 4, 1, 3]) == [0, 1, 3, 2]
 
 
+@pytest.mark.parametrize(("standing", "expected"), [("counts", [1, 2, 0, 3]), ("follows", [0, 1, 3, 2])])
+def test_the_quicker_twin_of_each_team_is_answered_before_any_other(standing, expected):
+    teams, order = ((0,), (1,)), []
+    relays = {id: RelayPeer("", id % 2, standing if id > 1 else "leads") for id in range(4)}
+    layout = Layout(teams, relays, [[0]])
+    hub = Hub(layout, Trees(teams), lambda relay, *_: order.append(relay), print)
+    for call in range(SORT_EVERY + 2):
+        for relay, turn_s in enumerate([9, 2, 1, 3]):
+            header = Header(Kind.PART, call, 0, *ADD_WORDS, 0, 1, False, 8, turn_s=turn_s)
+            hub.on_part(relay, header, np.ones(1, np.int64).view(np.uint8).data)
+    assert order[-4:] == expected
+
+
 def test_a_team_tells_the_hubs_its_turn_and_knows_its_distance():
     def member(group):
         for _ in range(40):

@@ -108,7 +108,10 @@ class Hub:
         The teams time themselves, so that all hubs agree. A hub's own times would follow its order.
         """
         by_turn = sorted(self._senders.items(), key=lambda each: each[1].times[_SAID_S])
-        self._served = [(relay, sender.team) for relay, sender in reversed(by_turn)]
+        served = [(relay, sender.team) for relay, sender in reversed(by_turn)]
+        # Nobody waits for a team's other replica.
+        quickest = {team: id for id, team in served if self._layout.relays[id].standing != "follows"}
+        self._served = sorted(served, key=lambda each: each[0] != quickest.get(each[1]))
         self._served_in = [
             [each for each in self._served if each[1] in teams] for teams in map(set, self._teams_in)
         ]
