@@ -85,6 +85,7 @@ def main() -> None:
     args = parser.parse_args()
     ours, theirs = multiprocessing.Pipe()
     multiprocessing.get_context("fork").Process(target=ask, args=(theirs, args), daemon=True).start()
+    theirs.close()  # So that its failure ends the wait for it.
     print_figures(uvloop.run(answer(ours, args)))
 
 

@@ -1,5 +1,6 @@
 """A tracked name stands for the same object after a restart or a resume as in a run without."""
 
+import weakref
 from functools import partial
 from types import SimpleNamespace
 
@@ -264,6 +265,26 @@ def chosen_below_the_loop(gang, epochs, fault):
 )
 def test_it_follows_the_ways_to_its_object(loop, way):
     test_it_keeps_its_last_object(loop, way)
+
+
+def test_following_a_name_keeps_none_of_its_old_holders_alive():
+    class Holder:
+        def __init__(self, weights):
+            self.weights = weights
+
+    def fit(gang):
+        holder, freed = Holder(np.zeros(1)), []
+        gang.track(weights=holder.weights)
+        for epoch in gang.epochs(1):
+            for _ in epoch.batches(1):
+                old, holder = weakref.ref(holder), Holder(holder.weights + gang.step % 2)
+                freed.append(old() is None)
+                del old
+        return freed
+
+    result = dl.train(fit, dl.range(8), workers=1, name="holders", checkpoint_every=100)
+    assert all(result.values[0][1:])  # Set-up's own is kept.
+    assert dl.load_checkpoint("holders").state == {"weights": [4]}
 
 
 @pytest.mark.parametrize("every", [500, 5000])
