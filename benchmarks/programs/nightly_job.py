@@ -31,7 +31,7 @@ from timeline import Timeline
 import drumline as dl
 
 MARK_EVERY = 32
-STALL_S = 0.0005  # Gathering a batch takes far less, so a longer call was waiting.
+STALL_S = 0.0005  # Longer gaps are waits, snapshots, or eight batches that are made at once.
 MIXER, SHIFT = np.uint64(0x9E3779B97F4A7C15), np.uint64(29)
 CACHED_ROWS = 2048  # The activations of more leave the cache, and a row then takes up to twice as long.
 NIGHT_ROWS = 524_288  # In one of Fernhollow's steps.

@@ -10,7 +10,7 @@ from drumline.training.member.state.paths import entry_of, is_plain_instance
 from drumline.training.member.state.rebinding import Holders
 
 
-class Glance:
+class QuickLook:
     """Valid until a name's ways change. It holds none of the loop's objects, so none lives longer for it.
 
     A step evicts the interpreter from the caches. So all that stays the same is worked out here, once, and
