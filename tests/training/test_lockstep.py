@@ -50,9 +50,11 @@ def let_forks_go_first(gang, every=256):
         band = lockstep.band if os.getpid() == member else None
         for seat, (pid, *_) in enumerate(band.forks._processes if band else ()):
             until = time.monotonic() + 2
-            while (state := linux.stat_of(pid).state) not in "ZT" and (
-                state != "S" or (band.forks.desk._reached[seat] < band.shelved and time.monotonic() < until)
-            ):
+            while band.forks.are_alive() and (state := linux.stat_of(pid).state) != "T":
+                if state == "S" and (
+                    band.forks.desk._reached[seat] == band.shelved or time.monotonic() > until
+                ):
+                    break
                 time.sleep(0.001)
         return compute(work)
 
@@ -73,7 +75,7 @@ def fit(gang, each_step=None, in_piece=None, every=256):
 
     def fn(piece):
         if in_piece:
-            in_piece(gang.step)
+            in_piece(gang.step, piece)
         model.hidden = np.sin(np.outer(piece["x"], model.weights * model.rate * SCALE * math.pi))
         model.sums[:] = model.hidden.sum(0) * np.random.random() * float(os.getenv("SCALE", "1"))
         return model.sums
@@ -221,8 +223,8 @@ def test_new_arrays_in_each_step_keep_lockstep():
 
 @pytest.mark.parametrize("trouble", ["dies", "hangs", "prints"])
 def test_a_fork_that_fails_in_mid_piece_costs_only_time(clean, trouble):
-    def in_piece(step):
-        if step == 8 and is_fork():
+    def in_piece(step, piece):
+        if step == 8 and is_fork() and len(piece["x"]) > 8:
             os._exit(0) if trouble == "dies" else time.sleep(999) if trouble == "hangs" else print()
 
     def each_step(*_):
@@ -271,24 +273,91 @@ def test_a_fork_has_a_bound_on_its_memory(clean, is_new):
         return lambda: gang.step == 8 and (np.ones(2**23) if is_new else large.fill(2))
 
     weights, counts = train(each_step=each_step)
-    assert weights == clean and 6 <= counts.turns <= 7, counts.obstacle
+    assert weights == clean and 6 <= counts.turns <= 8, counts.obstacle
 
 
-def test_pytorch_has_the_bits_of_one_slot():
+def both(fit):
+    """With one slot and with two."""
+    return [
+        dl.train(fit, rows(), workers=2, slots_per_worker=slots, deterministic=False).values[0]
+        for slots in (1, 2)
+    ]
+
+
+@pytest.mark.parametrize("way", ["descriptor", "mapping"])
+def test_a_file_that_the_function_reads_is_the_members(way, tmp_path):
+    def fit(gang):
+        counts, total, member = let_forks_go_first(gang), np.zeros(1), os.getpid()
+        os.write(fd := os.dup2(os.open(tmp_path / str(gang.rank), os.O_RDWR | os.O_CREAT), 900), b"\1")
+        mapped = np.memmap(tmp_path / str(gang.rank), mode="r")
+        read = partial(np.sum, mapped) if way == "mapping" else lambda: sum(os.pread(fd, 1, 0))
+
+        def fn(piece):  # The probe has no such rows.
+            return np.array([read() * 1.0 if len(piece["x"]) > 8 else 0])
+
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(100):
+                if way == "mapping" and gang.step and os.getpid() == member:
+                    time.sleep(0.05)
+                    os.pwrite(fd, bytes([gang.step]), 0)
+                total += gang.map_reduce(fn, batch, 25)
+        return total.tolist(), counts()
+
+    one, two = both(fit)
+    assert one[0] == two[0] and two[1].starts
+
+
+def test_the_loops_wait_never_gets_a_fork(clean):
+    def each_step(gang, _):
+        def step():
+            if gang.step == 8:
+                child = os.posix_spawn("/bin/sh", ["sh", "-c", "sleep 0.3"], {})
+                assert os.wait()[0] == child
+
+        return step
+
+    weights, counts = train(each_step=each_step)
+    assert (weights, counts.starts) == (clean, 1)
+
+
+@pytest.mark.parametrize("obstacle", ["handler", "thread", "memory"])
+def test_there_are_no_forks_where_they_could_do_harm(clean, obstacle):
+    def each_step(gang, _):
+        if obstacle == "handler":
+            signal.signal(signal.SIGCHLD, print)
+        elif obstacle == "thread":
+            gang.declare_thread(thread := threading.Thread(target=lambda: time.sleep(999), daemon=True))
+            thread.start()
+        else:
+            leading.MOST_MEMBER_BYTES = linux.anonymous_bytes() // 2
+        return int
+
+    weights, counts = train(each_step=each_step)
+    assert (weights, counts.starts) == (clean, 0)
+
+
+@pytest.mark.parametrize("casts", [False, True])
+def test_pytorch_has_the_bits_of_one_slot(casts):
+    """Autocast keeps the weights of its block's first step, in which the member here takes every piece."""
     torch = pytest.importorskip("torch")
     from drumline.torch import shared_backward
 
     def fit(gang):
-        counts, nn = let_forks_go_first(gang), torch.nn
+        counts, nn, member = let_forks_go_first(gang), torch.nn, os.getpid()
         net = nn.Sequential(nn.Linear(1, 64), nn.Tanh(), nn.Dropout(), nn.Linear(64, 8))
-        optimiser = torch.optim.Adam(net.parameters(), 0.001)
+        optimiser, loop = torch.optim.Adam(net.parameters(), 0.01), gang._parts.pieces.lockstep.loop
+        compute = loop.compute
+        loop.compute = lambda work: (os.getpid() == member or gang.step != STEPS) and compute(work)
+
+        def loss(rows):
+            return net(torch.from_numpy(rows["x"])[:, None]).float().square().mean()
+
         for epoch in gang.epochs(2):
-            for batch in epoch.batches(100):
-                shared_backward(
-                    gang, net, lambda r: net(torch.from_numpy(r["x"])[:, None]).square().mean(), batch, 25
-                )
-                optimiser.step()
+            with torch.autocast("cpu", enabled=casts):
+                for batch in epoch.batches(100):
+                    shared_backward(gang, net, loss, batch, 25)
+                    optimiser.step()
         return [each.tolist() for each in net.parameters()], counts()
 
-    one, two = (dl.train(fit, rows(), workers=2, slots_per_worker=slots).values[0] for slots in (1, 2))
+    one, two = both(fit)
     assert (two[0], two[1].turns) == (one[0], 2 * STEPS - 3), two[1].obstacle

@@ -115,6 +115,15 @@ OPENS_INSIDE(fts_open) OPENS_INSIDE(fts_read) OPENS_INSIDE(fts_children)
 OPENS_INSIDE(fts64_open) OPENS_INSIDE(fts64_read) OPENS_INSIDE(fts64_children)
 AND_64(OPENS_INSIDE, glob)
 
+/* How a confined fork ends: it hangs up, and sleeps until it is killed. So no `wait` of its parent's gets it. */
+int drumline_hang_up = -1;
+
+void drumline_park(int number) {
+    sigset_t all;
+    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL), close(drumline_hang_up);
+    for (;;) sleep(1 << 20);
+}
+
 static int tcp_state(int end) {
     struct tcp_info info;
     socklen_t size = sizeof info;

@@ -7,7 +7,7 @@ import resource
 import signal
 from pathlib import Path
 
-from drumline.system import linux, seccomp
+from drumline.system import libc_shim, linux, seccomp
 
 # By call: its numbers on x86-64 and on 64-bit Arm. None gives a descriptor, or write access to a mapping.
 _HARMLESS = {
@@ -40,11 +40,8 @@ _HARMLESS = {
     "rt_sigprocmask": (14, 135),
     "rt_sigreturn": (15, 139),
     "restart_syscall": (219, 128),
-    "exit_group": (231, 94),
 }
-# These pass only if that argument has one of those values. Other advice can punch a hole into a file.
-_ONLY_WITH = {"madvise": (2, (mmap.MADV_DONTNEED, mmap.MADV_HUGEPAGE)), "sched_setaffinity": (0, (0,))}
-_FATAL = signal.SIGSYS, signal.SIGSEGV, signal.SIGBUS, signal.SIGXFSZ
+_FATAL = signal.SIGSYS, signal.SIGSEGV, signal.SIGBUS, signal.SIGXFSZ, signal.SIGFPE, signal.SIGILL
 _SINK_BYTES, _PR_SET_THP_DISABLE = 2**24, 41
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -64,9 +61,10 @@ class Confinement:
                 if _libc.mprotect(ctypes.c_size_t(start), ctypes.c_size_t(end - start), mmap.PROT_READ):
                     raise OSError(ctypes.get_errno(), "mprotect")
 
-    def seal(self, most_bytes: int) -> None:
+    def seal(self, most_bytes: int, hang_up: int) -> None:
         """From now on any other system call ends it silently, as does a write to that memory.
 
+        It then closes `hang_up`, and sleeps until it is killed. So it does in place of any exit.
         The descriptors that it has kept, and the mappings that it has made since, are all that it can change.
         """
         self._most_bytes, self._look_at_faults = most_bytes, most_bytes // mmap.PAGESIZE
@@ -75,9 +73,14 @@ class Confinement:
         _lower(resource.RLIMIT_AS, mapped + most_bytes)
         _lower(resource.RLIMIT_FSIZE, _SINK_BYTES)
         _lower(resource.RLIMIT_CORE, 0)
+        ctypes.c_int.in_dll(shim := libc_shim.loaded(), "drumline_hang_up").value = hang_up
         for number in _FATAL:
-            _libc.signal(number, _libc._exit)
-        seccomp.allow_only(_HARMLESS, _ONLY_WITH)
+            _libc.signal(number, shim.drumline_park)
+        # These need one of those values in that argument. So nothing can be read from the sink.
+        only_with = {"pread64": (0, [self._usage]), "lseek": (0, [self._sink]), "mmap": (4, [2**32 - 1])}
+        # Other advice can punch a hole into a file.
+        only_with |= {"madvise": (2, [mmap.MADV_DONTNEED, mmap.MADV_HUGEPAGE]), "sched_setaffinity": (0, [0])}
+        seccomp.allow_only(_HARMLESS, only_with)
 
     def let_write(self, may_write: bool) -> None:
         """Otherwise a write to an inherited descriptor ends it too. Each permission empties the sink."""

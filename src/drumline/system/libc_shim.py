@@ -1,5 +1,6 @@
 """The library that stands before libc in workers and their children, built from `_libc_shim.c`."""
 
+import ctypes
 import functools
 import os
 
@@ -8,6 +9,11 @@ def added_to(environment: dict[str, str]) -> dict[str, str]:
     # A program built with AddressSanitizer would refuse to start after any other library.
     added = {"LD_PRELOAD": _path(), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     return environment | {name: f"{environment.get(name, '')}:{added[name]}".lstrip(":") for name in added}
+
+
+@functools.cache
+def loaded() -> ctypes.CDLL:
+    return ctypes.CDLL(_path())
 
 
 @functools.cache

@@ -162,9 +162,7 @@ def install(supervisor: int, calls: Mapping[str, tuple[int, int] | None], link: 
     return listener
 
 
-def allow_only(
-    calls: Mapping[str, tuple[int, int]], only_with: Mapping[str, tuple[int, tuple[int, ...]]]
-) -> None:
+def allow_only(calls: Mapping[str, tuple[int, int]], only_with: Mapping[str, tuple[int, list[int]]]) -> None:
     """For good, any other call raises SIGSYS instead. `calls` has the numbers on x86-64 and on Arm.
 
     One in `only_with` also needs the argument at that position to have one of those values.

@@ -5,12 +5,13 @@ import os
 
 from drumline.training.collectives import _atomics
 from drumline.training.collectives.exchange import Array
-from drumline.training.collectives.pieces import MOST_RESULT_BYTES, SHELVES, Shelf
+from drumline.training.collectives.pieces import MOST_BATCH_BYTES, MOST_RESULT_BYTES, SHELVES, Shelf
 
 _LINE = 16  # Of words.
 _SHELVED, _OPENED, _SUMMED, _BATCHES_AT = range(0, 4 * _LINE, _LINE)
 _SEATS_AT = _BATCHES_AT + SHELVES * _LINE
-_EPOCH, _INDEX, _ROWS, _CALL = range(4)  # In a batch's line.
+_ROOM_BYTES = 2 * MOST_RESULT_BYTES + MOST_BATCH_BYTES  # For a turn's sum, and then its probe's pickle.
+_EPOCH, _INDEX, _ROWS, _PROBE_BYTES, _CALL = range(5)  # In a batch's line.
 _REACHED, _STATE = range(2)  # In a seat's.
 
 
@@ -23,7 +24,7 @@ class Desk:
 
     def __init__(self, fd: int, forks: int) -> None:
         self._sums_at = 8 * (_SEATS_AT + forks * _LINE)
-        os.ftruncate(fd, size := self._sums_at + SHELVES * MOST_RESULT_BYTES)
+        os.ftruncate(fd, size := self._sums_at + SHELVES * _ROOM_BYTES)
         self._memory = mmap.mmap(fd, size)
         self._words = memoryview(self._memory)[: self._sums_at].cast("Q")
         self._reached = self._words[_SEATS_AT + _REACHED :: _LINE]
@@ -35,10 +36,12 @@ class Desk:
         """Whether every fork has left the turn that last had its shelf."""
         return min(self._reached) > turn - SHELVES
 
-    def announce(self, turn: int, epoch: int, index: int, rows: int) -> None:
+    def announce(self, turn: int, epoch: int, index: int, rows: int, probe: bytes) -> None:
         """Its rows are on their shelf."""
         words, line = self._words, _line_of(turn)
         words[line + _EPOCH], words[line + _INDEX], words[line + _ROWS] = epoch, index, rows
+        words[line + _PROBE_BYTES], at = len(probe), self._sum_at(turn) + MOST_RESULT_BYTES
+        self._memory[at : at + len(probe)] = probe
         _atomics.store(self._memory, 8 * _SHELVED, turn, True)
 
     def open(self, turn: int, call: int) -> None:
@@ -65,6 +68,10 @@ class Desk:
         words, line = self._words, _line_of(turn)
         return words[line + _EPOCH], words[line + _INDEX], words[line + _ROWS]
 
+    def probe_of(self, turn: int) -> bytes:
+        at = self._sum_at(turn) + MOST_RESULT_BYTES
+        return self._memory[at : at + self._words[_line_of(turn) + _PROBE_BYTES]]
+
     def show(self, seat: int, turn: int, state: int) -> None:
         """Before it takes a piece."""
         self._states[seat] = state
@@ -81,7 +88,7 @@ class Desk:
         return bytearray(self._memory[(at := self._sum_at(turn)) : at + size])
 
     def _sum_at(self, turn: int) -> int:
-        return self._sums_at + turn % SHELVES * MOST_RESULT_BYTES
+        return self._sums_at + turn % SHELVES * _ROOM_BYTES
 
 
 def _line_of(turn: int) -> int:

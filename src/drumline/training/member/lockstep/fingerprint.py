@@ -40,6 +40,9 @@ class Fingerprint(Mirror):
         self._still: tuple[Glance, Context, str] | None = None
         gaps = memory.merged(memory.span_of(each) for each, _ in leaves if _fills_its_span(each))
         spans = [(start, start + len(data)) for start, data in self._regions.all]
+        # Whether it reaches memory that others can change, and that no digest covers.
+        reached = [span for span in map(memory.span_of, self._arrays) if span[1]]
+        self.reaches_shared = any(self._regions.find(span) is None for span in reached)
         self._read = [memory.bytes_at(each) for each in _without(spans, gaps)]
         self._spare_bytes = most_bytes - self._entry_bytes - sum(map(len, self._read))
         if self._spare_bytes < 0:

@@ -2,6 +2,7 @@
 
 import math
 import os
+import pickle
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
@@ -42,8 +43,10 @@ class Follower:
     def _compute(self, work: Work) -> Array:
         seat, turn, waiting = self._seat, self._turn, self._group.waiting
         work.task = work.task._replace(shelf=shelf_of(turn))
-        seat.desk.show(seat.number, turn, self._band.state_for(work, self._loop.tensors))
+        if self._band.fingerprint.reaches_shared:  # The member may change it until then.
+            seat.desk.await_call(turn)
         seat.confinement.let_write(False)  # What the function prints must not vanish, so helpers go on.
+        seat.desk.show(seat.number, turn, self._band.state_for(work, self._loop))
         if self._loop.compute(work):
             os.write(seat.bell, b".")
         seat.confinement.let_write(True)
@@ -74,6 +77,7 @@ class Follower:
             if (its_epoch, index) != (epoch, self._group.batch):
                 break
             self._turn += 1
+            self._band.probe = pickle.loads(self._seat.desk.probe_of(self._turn))
             self._batch = dict(self._band.forks.table.rows_on(shelf_of(self._turn), rows, self._band.form))
             yield self._batch, rows
         _leave()

@@ -9,7 +9,7 @@ import warnings
 from time import monotonic
 from typing import NamedTuple
 
-from drumline.system import linux
+from drumline.system import libc_shim, linux
 from drumline.system.confinement import Confinement
 from drumline.training.collectives.group import CollectiveGroup
 from drumline.training.collectives.pieces import PieceTable
@@ -47,6 +47,7 @@ class Forks:
 
     def start(self) -> Seat | None:
         """It returns in each fork too, and there with a seat. Call `end` if it raises."""
+        libc_shim.loaded()
         collects = gc.isenabled()
         # Until a fork is confined, neither a handler nor a finalizer may run in it.
         blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -111,7 +112,7 @@ class Forks:
             linux.kill_when_closed(lifeline, os.getpid())
             confinement = Confinement(but={bell, lifeline, *self._fds})
             desk, table = self._mapped()
-            confinement.seal(MOST_OWN_BYTES)
+            confinement.seal(MOST_OWN_BYTES, hang_up=bell)
             return Seat(number, bell, desk, table, confinement)
         except BaseException:
             os._exit(1)

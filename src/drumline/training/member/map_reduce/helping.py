@@ -101,8 +101,11 @@ class Helping:
             each.end(f"over {MOST_HELPED_FUNCTIONS} functions take turns")
         return known[name]
 
+    def probe_rows(self, name: str, length: int) -> int:
+        return length if name in self._needs_whole_pieces else min(length, PROBE_ROWS)
+
     def _probe_of(self, name: str, batch: Rows, length: int) -> Rows:
-        length = length if name in self._needs_whole_pieces else min(length, PROBE_ROWS)
+        length = self.probe_rows(name, length)
         return {column: values[:length].copy() for column, values in batch.items()}
 
     def _answer_to(self, name: str, fn: Function, probe: Rows) -> bytes:

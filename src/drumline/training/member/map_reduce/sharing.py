@@ -150,7 +150,7 @@ class MapReduce:
         may_fork = (
             self.slots > 1
             and not lockstep.band
-            and lockstep.is_due(found.calls, found.epoch != place[1])
+            and lockstep.is_due(found.calls, found.epoch != place[1], self.slots)
             and is_for_helpers
             and digest is not None
         )
@@ -174,14 +174,16 @@ class MapReduce:
         task = self._task_for(fn, found, shelf, form, piece_rows, place)
         work, position = Work(fn, task, self._reaches[name], found.result_bytes), b""
         if may_fork and given:
-            if lockstep.start(work, found, given[0], batch, rows, self.slots):
+            if lockstep.start(
+                work, found, given[0], batch, self.slots, self._helping.probe_rows(name, length)
+            ):
                 return self.follow(work)
             # Forks need the next batch on their own shelf.
             self._shelved = {key: each for key, each in self._shelved.items() if not each.is_for_helpers}
         relay = group.exchange if isinstance(group.exchange, RelayExchange) else None
         with self._one_thread():
             if lockstep.band:
-                position = lockstep.compute(work, found, batch, rows)
+                position = lockstep.compute(work, found, rows)
             if band and not position:
                 loop.table.put(shelf, batch, rows, form, group.flags, is_kept=True)
             if has_helpers := is_for_helpers and self.slots > 1:
