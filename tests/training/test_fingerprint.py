@@ -67,7 +67,7 @@ def test_a_change_shows_after_calls_without_any(change, monkeypatch):
     (before,) = {fingerprint.digest(fn, b"") for _ in range(3)}
     assert box.slotted or fingerprint._is_still()
     with np.errstate():
-        exec(change, {"box": box, "fn": fn, "np": np, "patch": monkeypatch})
+        exec(change, {"__name__": __name__, "box": box, "fn": fn, "np": np, "patch": monkeypatch})
         for _ in range(3):
             with contextlib.suppress(UnmirroredError):
                 assert fingerprint.digest(fn, b"") != before
@@ -82,3 +82,18 @@ def test_only_scratch_space_is_left_out():
     assert fingerprint.digest(fn, b"") == before
     whole[1] = 1
     assert fingerprint.digest(fn, b"") != before
+
+
+@pytest.mark.parametrize("change", ["box.sums[0] = 2", "box.last[0] = 2", "box.rate = 2.0", "del box.rate"])
+def test_scratch_space_that_the_loop_changes_shows_from_then_on(change):
+    box = SimpleNamespace(sums=np.zeros(2), last=np.zeros(1), rate=0.0)
+    fingerprint, digests = Fingerprint(box, 2**23, {"fn.sums", "fn.last", "fn.rate"}), []
+    for step in range(4):
+        fingerprint.take_up_scratch()
+        digests.append(fingerprint.digest(box, b""))
+        if step < 2:
+            box.sums[:], box.last, box.rate = step, np.full(1, step), float(step)
+        fingerprint.leave_scratch()
+        if step == 1:
+            exec(change, {"box": box})
+    assert digests[0] == digests[1] != digests[2] == digests[3]

@@ -7,7 +7,7 @@ import sys
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from contextvars import Context, copy_context
-from itertools import chain
+from itertools import chain, zip_longest
 from typing import Any
 
 import numpy as np
@@ -23,7 +23,7 @@ from drumline.training.member.map_reduce.reach import are_same
 
 
 class Fingerprint(Mirror):
-    """Make it just before the fork. It leaves out scratch space, which holds each process's last piece."""
+    """Make it just before the fork. It leaves out the scratch space that each process's last piece filled."""
 
     def __init__(self, fn: Any, most_bytes: int, scratch: Collection[str]) -> None:
         leaves = [leaf for name, leaf in leaves_of({}, {"fn": fn}).items() if name in scratch]
@@ -38,7 +38,12 @@ class Fingerprint(Mirror):
         self._can_be_still = None not in behind and not has_more
         self._still_objects = [vars(os.environ)["_data"], *zip(self._typed), *chain(*filter(None, behind))]
         self._still: tuple[Glance, Context, str] | None = None
-        gaps = memory.merged(memory.span_of(each) for each, _ in leaves if _fills_its_span(each))
+        scratch_arrays = [each for each, _ in leaves if _fills_its_span(each)]
+        gaps = memory.merged(map(memory.span_of, scratch_arrays))
+        # Not those that are views of another, and not by their addresses, since one may be resized.
+        whole = {memory.span_of(each): each for each in scratch_arrays}
+        gaps = [span for span in gaps if span in whole]
+        self._scratch = [whole[span] for span in gaps]
         spans = [(start, start + len(data)) for start, data in self._regions.all]
         # Whether it reaches memory that others can change, and that no digest covers.
         reached = [span for span in map(memory.span_of, self._arrays) if span[1]]
@@ -47,6 +52,18 @@ class Fingerprint(Mirror):
         self._spare_bytes = most_bytes - self._entry_bytes - sum(map(len, self._read))
         if self._spare_bytes < 0:
             raise UnmirroredError(TOO_MUCH)
+        self._of_the_loop = 0  # A digest of all that it has put into scratch space.
+        self.leave_scratch()
+
+    def leave_scratch(self) -> None:
+        """Call after the function's last run in a call."""
+        self._left = self._scratch_now()
+
+    def take_up_scratch(self) -> None:
+        """Call before its first. The function may read what the loop has put there, also in later calls."""
+        if (now := self._scratch_now()) != self._left:
+            changed = [each for each, then in zip_longest(now, self._left) if each != then]
+            self._of_the_loop = xxh3_64_intdigest(repr(changed).encode(), self._of_the_loop)
 
     def digest(self, fn: Any, call: bytes) -> int:
         """Raises `UnmirroredError` for a change that it cannot show."""
@@ -56,12 +73,25 @@ class Fingerprint(Mirror):
         for index in self._unglanced:
             if (held := self._changed(index)) is not None:
                 changed[index] = list(held.items())
-        digest = xxh3_64_intdigest(call)
+        digest = xxh3_64_intdigest(call, self._of_the_loop)
         if changed or moved or fn is not self._fn:
             digest = xxh3_64_intdigest(self._pickled((fn, changed, moved)), digest)
         for data in self._read:
             digest = xxh3_64_intdigest(data, digest)  # type: ignore[arg-type]
         return digest
+
+    def _scratch_now(self) -> list[object]:
+        """What cannot be read equals nothing."""
+        try:
+            found: list[object] = list(map(_digest_of, self._scratch))
+            for index, keys in self._scratch_keys.items():
+                held, at_fork = self._holders[index].read(), self._holders[index].at_fork
+                for key in keys:
+                    is_same = key in held and held[key] is at_fork.get(key)
+                    found.append(is_same or (key in held and self._pickled(held[key])))
+            return found
+        except UnmirroredError:
+            return [os.urandom(8)]
 
     def _is_still(self) -> bool:
         """True only if the whole check would pass again. NumPy keeps its settings in the context."""
@@ -133,12 +163,18 @@ class _ByValue(_Pickler):
         return reduced[0], (cls, xxh3_64_intdigest(data), layout[:3]), *reduced[2:]
 
 
+def _digest_of(array: Any) -> int:
+    is_simple = type(array) is np.ndarray and array.flags.c_contiguous and array.dtype.kind in "biuf"
+    data: Any = array if is_simple else memory.bytes_at(memory.span_of(array))
+    return xxh3_64_intdigest(data)
+
+
 def _holds(held: Mapping[Any, Any], parts: tuple[Any, ...]) -> bool:
     return are_same((*held, *held.values()), parts)
 
 
 def _fills_its_span(value: Any) -> bool:
-    if kind_of(value) != "array" or not memory.is_plain(value):
+    if kind_of(value) != "array" or not memory.is_plain(value) or 0 in value.shape:
         return False
     return bool(value.flags.forc if isinstance(value, np.ndarray) else value.is_contiguous())
 

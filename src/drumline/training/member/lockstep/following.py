@@ -45,11 +45,13 @@ class Follower:
         work.task = work.task._replace(shelf=shelf_of(turn))
         if self._band.fingerprint.reaches_shared:  # The member may change it until then.
             seat.desk.await_call(turn)
+        self._band.fingerprint.take_up_scratch()
         seat.confinement.let_write(False)  # What the function prints must not vanish, so helpers go on.
         seat.desk.show(seat.number, turn, self._band.state_for(work, self._loop))
         if self._loop.compute(work):
             os.write(seat.bell, b".")
         seat.confinement.let_write(True)
+        self._band.fingerprint.leave_scratch()
         self._group.calls += 1
         self._parts.reporter.metrics.clear()
         if seat.confinement.has_outgrown():

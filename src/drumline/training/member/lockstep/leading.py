@@ -181,6 +181,7 @@ class Lockstep:
         finally:
             loop.table = own_table
         band.called, self.turns = turn, self.turns + 1
+        band.fingerprint.leave_scratch()
         return position
 
     def end(self, obstacle: str) -> None:

@@ -147,6 +147,8 @@ class MapReduce:
         shelf, (digest, form, rows, is_for_helpers, band) = self._shelf_for(batch)
         if lockstep.band is not band:
             lockstep.end("a call has other rows than the loader's")
+        elif band:
+            band.fingerprint.take_up_scratch()
         may_fork = (
             self.slots > 1
             and not lockstep.band
@@ -201,6 +203,8 @@ class MapReduce:
         if self.is_compared:
             with loop.seeds, self._one_thread():
                 loop.try_out(fn, {column: values[:length].copy() for column, values in batch.items()})
+            if lockstep.band:
+                lockstep.band.fingerprint.leave_scratch()
         if scratch and calls < FIRST_CHECKS and place[2]:
             self.purity.poison(scratch)
         if self.slots > 1 and digest is not None:
