@@ -10,7 +10,7 @@ The fixes do cost something. With one worker, that loop's step takes 105 to 110 
 
 **Fix.** The test waits while the gang takes steps, and fails after a minute without one. Its workload, fault and assertions are unchanged, and the suite's limit of 600 s for a test still holds.
 
-An independent check (a model) agreed that the test was wrong. It noted that both failed runs were last at 7 to 9 ms a step, after their move. Whether a gang is slower after a move, and slower than on 0.8.0, has not been measured.
+An independent check (a model) agreed that the test was wrong. It noted that both failed runs were last at 7 to 9 ms a step, after their move. [On one host, a move puts a gang on relays](../twins-on-robbed-machines.md#a-gang-after-a-move), which are slower there.
 
 **It failed again,** at the limit of 600 s, in its clean run. The 40,000 steps were there only so that the run could not end before the gang had left. The first epoch now lasts until the gang has left and taken 20 more steps, a second epoch follows, and the clean run takes as many steps.
 The throttled node also sleeps in each step, since at a load of 140 the throttle alone made it only twice as slow.
