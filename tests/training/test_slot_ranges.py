@@ -67,7 +67,7 @@ def test_the_bits_are_those_of_one_slot(connected, ordered, monkeypatch, has_rel
     assert (result.generations, result.values) == (2, clean)
     assert {each.slots for each in said if isinstance(each, AwaitSlots)} == {1, 2, 4}
     reports = [each for each in said if isinstance(each, MemberProgress) and each.rows]
-    assert ({each.slots for each in reports}, max(each.useful_slots for each in reports)) == ({1, 2, 4}, 4)
+    assert {each.slots for each in reports} == {1, 2, 4}
 
 
 def test_a_piece_has_one_thread_even_on_one_slot(connected, ordered):

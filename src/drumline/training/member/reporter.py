@@ -29,12 +29,12 @@ class Reporter(Listener):
         link: DriverLink,
         group: CollectiveGroup,
         state: LoopState,
-        take_slot_counts: Callable[[], tuple[int, int]],
+        slots: Callable[[], int],
         after_report: Callable[[], None],
     ) -> None:
         self.rows = 0
         self.data_s = self._snapshot_s = 0.0
-        self._state, self._take_slot_counts, self._after_report = state, take_slot_counts, after_report
+        self._state, self._slots, self._after_report = state, slots, after_report
         # Each step and its value, in turn, since the last message.
         self.metrics: defaultdict[str, list[float]] = defaultdict(list)
         self.send_at = 0.0
@@ -67,8 +67,8 @@ class Reporter(Listener):
         counts = group.epoch, bounds.epochs, state.step, self.rows
         rest = group.batch, state.batch_size, self._core_waits.take_s()
         last = self._clock.take(), bounds.batches, bounds.max_steps
-        metrics, (slots, useful) = self._take_metrics(), self._take_slot_counts()
-        report = MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last, slots, useful)
+        metrics, slots = self._take_metrics(), self._slots()
+        report = MemberProgress(self._link.sender, *counts, *times, metrics, *rest, *last, slots)
         report.snapshot_s, self._snapshot_s = self._snapshot_s, 0.0
         self._link.notify(report)
         self._earlier_data_s += self.data_s

@@ -46,7 +46,7 @@ class Parts:
             tracker.resize = Resizer(launch, group, tracker, snapshots).restore
         self.replicating = replicating = Replicating(launch, link, group, state, tracker, snapshots, pieces)
         orders = Orders(launch, group, worker.key, pieces)
-        self.reporter = reporter = Reporter(link, group, state, pieces.take_slot_counts, orders.look)
+        self.reporter = reporter = Reporter(link, group, state, lambda: pieces.slots, orders.look)
         self.rows = rows = Rows(launch, link, group, state, reporter)
         states = TableStates(launch, link, tracker, snapshots)
         self.summariser = summariser = Summariser(

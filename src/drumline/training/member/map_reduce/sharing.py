@@ -69,7 +69,7 @@ class MapReduce:
         self._reaches: dict[str, Reach] = {}  # By function.
         self._bounds = spec.slots_per_worker, max(spec.slots_per_worker, spec.most_slots)
         self._one_thread = one_thread if self._bounds[1] > 1 else contextlib.nullcontext
-        self.slots, self._useful_slots = self._within_bounds(slots), 0
+        self.slots = self._within_bounds(slots)
 
     @property
     def is_computing(self) -> bool:
@@ -85,11 +85,6 @@ class MapReduce:
             self.slots = slots
             self.lockstep.end("its slots changed")
             self._helping.end()
-
-    def take_slot_counts(self) -> tuple[int, int]:
-        """Those that it has, and the most that a call could have used since this was last asked."""
-        useful, self._useful_slots = self._useful_slots, 0
-        return self.slots, min(useful, 1) if self._helping.is_useless else useful
 
     def _within_bounds(self, slots: int) -> int:
         return min(max(slots, self._bounds[0]), self._bounds[1])
@@ -157,7 +152,6 @@ class MapReduce:
             and digest is not None
         )
         count, length = cut(rows, piece_rows)
-        self._useful_slots = max(self._useful_slots, count)
         calls, scratch = found.calls, None
         is_due = calls < FIRST_CHECKS or calls % CHECK_EVERY == 0 or found.epoch != place[1]
         # No later check would find what has come to differ since the one before.
