@@ -13,5 +13,6 @@
 
 **Fix.** Each process runs the probe in each call, and its answer is part of the digest. The kernel lets no inherited descriptor be read.
 A fork waits for the member if the function reaches memory outside the digest. Scratch space that the loop changes stays in the digest from then on.
+The probe still missed a cached weight that few rows use, so a call inside `autocast` or `parametrize.cached` has no forks.
 
-**Test.** `test_pytorch_has_the_bits_of_one_slot` and `test_a_file_that_the_function_reads_is_the_members` in `tests/training/test_lockstep.py`, and `tests/training/test_fingerprint.py`.
+**Test.** `test_the_probe_finds_what_no_digest_shows`, `test_pytorch_has_the_bits_of_one_slot` and `test_a_file_that_the_function_reads_is_the_members` in `tests/training/test_lockstep.py`, and `tests/training/test_fingerprint.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Starting the child ended the member's forks in lockstep, which are its children too.
 
-**Fix.** A fork never exits. It closes its pipe and sleeps until the member kills and reaps it. A member that has such a handler starts none.
+**Fix.** A fork never exits. It closes its pipe and sleeps until the member kills and reaps it. Nor can it block signals, as the start of a thread does, which made the kernel kill it. A member that has such a handler starts none.
 
 **Test.** `test_the_loops_wait_never_gets_a_fork` and `test_there_are_no_forks_where_they_could_do_harm` in `tests/training/test_lockstep.py`.

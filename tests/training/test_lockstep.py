@@ -1,6 +1,7 @@
 """Forks that go on with the loop have no effect, and never change a bit."""
 
 import atexit
+import contextlib
 import ctypes
 import logging
 import math
@@ -307,9 +308,28 @@ def test_a_file_that_the_function_reads_is_the_members(way, tmp_path):
     assert one[0] == two[0] and two[1].starts
 
 
-def test_the_loops_wait_never_gets_a_fork(clean):
+def test_the_probe_finds_what_no_digest_shows():
+    def fit(gang):
+        counts, total = let_forks_go_first(gang), np.zeros(1)
+        for epoch in gang.epochs(1):
+            for batch in epoch.batches(100):
+                total += gang.map_reduce(lambda _: np.full(1, 1.0 + (gang.step > 7 and is_fork())), batch, 25)
+        return total.tolist(), counts()
+
+    one, two = both(lambda gang: os.environ.update(MEMBER=str(os.getpid())) or fit(gang))
+    assert (two[0], two[1].turns) == (one[0], 5), two[1].obstacle
+
+
+@pytest.mark.parametrize("with_thread", [False, True])
+def test_the_loops_wait_never_gets_a_fork(clean, with_thread):
     def each_step(gang, _):
         def step():
+            if with_thread and gang.step in (
+                0,
+                8,
+            ):  # The second reuses a stack, and begins by blocking signals.
+                (thread := threading.Thread(target=int)).start()
+                thread.join()
             if gang.step == 8:
                 child = os.posix_spawn("/bin/sh", ["sh", "-c", "sleep 0.3"], {})
                 assert os.wait()[0] == child
@@ -338,26 +358,23 @@ def test_there_are_no_forks_where_they_could_do_harm(clean, obstacle):
 
 @pytest.mark.parametrize("casts", [False, True])
 def test_pytorch_has_the_bits_of_one_slot(casts):
-    """Autocast keeps the weights of its block's first step, in which the member here takes every piece."""
     torch = pytest.importorskip("torch")
     from drumline.torch import shared_backward
 
     def fit(gang):
-        counts, nn, member = let_forks_go_first(gang), torch.nn, os.getpid()
+        counts, nn = let_forks_go_first(gang), torch.nn
         net = nn.Sequential(nn.Linear(1, 64), nn.Tanh(), nn.Dropout(), nn.Linear(64, 8))
-        optimiser, loop = torch.optim.Adam(net.parameters(), 0.01), gang._parts.pieces.lockstep.loop
-        compute = loop.compute
-        loop.compute = lambda work: (os.getpid() == member or gang.step != STEPS) and compute(work)
+        optimiser = torch.optim.Adam(net.parameters(), 0.01)
 
         def loss(rows):
             return net(torch.from_numpy(rows["x"])[:, None]).float().square().mean()
 
         for epoch in gang.epochs(2):
-            with torch.autocast("cpu", enabled=casts):
+            with torch.autocast("cpu") if casts and epoch.index else contextlib.nullcontext():
                 for batch in epoch.batches(100):
                     shared_backward(gang, net, loss, batch, 25)
                     optimiser.step()
         return [each.tolist() for each in net.parameters()], counts()
 
     one, two = both(fit)
-    assert (two[0], two[1].turns) == (one[0], 2 * STEPS - 3), two[1].obstacle
+    assert (two[0], two[1].turns) == (one[0], (2 - casts) * STEPS - 3), two[1].obstacle

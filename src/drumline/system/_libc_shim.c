@@ -116,12 +116,16 @@ OPENS_INSIDE(fts64_open) OPENS_INSIDE(fts64_read) OPENS_INSIDE(fts64_children)
 AND_64(OPENS_INSIDE, glob)
 
 /* How a confined fork ends: it hangs up, and sleeps until it is killed. So no `wait` of its parent's gets it. */
-int drumline_hang_up = -1;
+static int hang_up;
 
-void drumline_park(int number) {
-    sigset_t all;
-    sigfillset(&all), sigprocmask(SIG_BLOCK, &all, NULL), close(drumline_hang_up);
-    for (;;) sleep(1 << 20);
+static void park(int number) {
+    for (close(hang_up);;) sleep(1 << 20);
+}
+
+int drumline_park_on(int number, int end) {
+    struct sigaction action = {.sa_handler = park};
+    hang_up = end, sigfillset(&action.sa_mask);
+    return sigaction(number, &action, NULL);
 }
 
 static int tcp_state(int end) {

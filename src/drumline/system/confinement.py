@@ -37,7 +37,6 @@ _HARMLESS = {
     "getcwd": (79, 17),
     "getrandom": (318, 278),
     "getrusage": (98, 165),
-    "rt_sigprocmask": (14, 135),
     "rt_sigreturn": (15, 139),
     "restart_syscall": (219, 128),
 }
@@ -73,9 +72,11 @@ class Confinement:
         _lower(resource.RLIMIT_AS, mapped + most_bytes)
         _lower(resource.RLIMIT_FSIZE, _SINK_BYTES)
         _lower(resource.RLIMIT_CORE, 0)
-        ctypes.c_int.in_dll(shim := libc_shim.loaded(), "drumline_hang_up").value = hang_up
         for number in _FATAL:
-            _libc.signal(number, shim.drumline_park)
+            libc_shim.loaded().drumline_park_on(number, hang_up)
+        # The mask is for good, since the kernel would kill it for a call while SIGSYS is blocked.
+        handled = {each for each in signal.valid_signals() if callable(signal.getsignal(each))}
+        signal.pthread_sigmask(signal.SIG_SETMASK, handled - set(_FATAL))
         # These need one of those values in that argument. So nothing can be read from the sink.
         only_with = {"pread64": (0, [self._usage]), "lseek": (0, [self._sink]), "mmap": (4, [2**32 - 1])}
         # Other advice can punch a hole into a file.

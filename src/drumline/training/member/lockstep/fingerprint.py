@@ -30,6 +30,7 @@ class Fingerprint(Mirror):
         self._slots = [leaf.slot for leaf in leaves if leaf.slot]
         self._scratch_keys: dict[int, set[Any]] = {}  # By holder.
         self._glanced: dict[int, list[Any]] = {}  # Likewise.
+        _refuse_lasting_caches()
         super().__init__(fn, most_bytes)
         self._choose_glanced()
         behind = [behind_reader(each) for each in self._fixed]
@@ -105,6 +106,7 @@ class Fingerprint(Mirror):
         return is_same and self._memory_now() == self._memory
 
     def _check_and_glance(self) -> list[tuple[Any, Any]]:
+        _refuse_lasting_caches()
         still = None
         if self._can_be_still:
             with suppress(OSError):  # The folder has gone.
@@ -161,6 +163,16 @@ class _ByValue(_Pickler):
             raise UnmirroredError(TOO_MUCH)
         data: Any = memory.bytes_at(span) if span[1] else b""
         return reduced[0], (cls, xxh3_64_intdigest(data), layout[:3]), *reduced[2:]
+
+
+def _refuse_lasting_caches() -> None:
+    """In these blocks PyTorch keeps a weight from its first use, whose step may differ between forks."""
+    if not (torch := sys.modules.get("torch")):
+        return
+    depth = torch.autocast_increment_nesting() - 1
+    torch.autocast_decrement_nesting()
+    if depth or torch.nn.utils.parametrize._cache_enabled:
+        raise UnmirroredError("a block of autocast, or of cached parametrizations")
 
 
 def _digest_of(array: Any) -> int:

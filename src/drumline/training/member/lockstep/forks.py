@@ -52,13 +52,15 @@ class Forks:
         # Until a fork is confined, neither a handler nor a finalizer may run in it.
         blocked = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         gc.disable()
+        seat = None
         try:
             for number in range(self._count):
                 if seat := self._fork(number):
-                    return seat
-            return None
+                    break
+            return seat
         finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
+            if not seat:
+                signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
             if collects:
                 gc.enable()
 
