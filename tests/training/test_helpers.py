@@ -512,18 +512,24 @@ def test_a_helper_offers_the_sum_while_its_member_is_away(connected, monkeypatch
     assert dl.train(fit, workers=1, slots_per_worker=2).values == [(4950, [True], [(1, "")])]
 
 
-@pytest.mark.parametrize(("moment", "generations"), [("claim", 1), ("offer", 2)])
-def test_a_helper_may_die_at_the_offer(connected, monkeypatch, moment, generations):
+@pytest.mark.parametrize("moment", ["claim", "offer", "_offered_calls", "has offered"])
+def test_a_helper_may_die_at_any_moment_of_the_offer(connected, monkeypatch, moment):
     def fit(gang):
+        def dying(*given):
+            if os.getpid() == member:
+                return real(*given)
+            if moment == "has offered":
+                real(*given)
+            os._exit(1)
+
         let_helpers_go_first(gang)
-        member, real = os.getpid(), getattr(board := gang._group.exchange._board, moment)
-        if gang.generation == 0:
-            setattr(board, moment, lambda *given: real(*given) if os.getpid() == member else os._exit(1))
-        return gang.map_reduce(lambda piece: piece["x"].sum(keepdims=True), {"x": np.arange(100)}, 10)[0]
+        board, name = gang._group.exchange._board, moment.replace("has offered", "offer")
+        member, real, batch = os.getpid(), getattr(board, name), {"x": np.arange(100)}
+        setattr(board, name, dying)
+        return [gang.map_reduce(lambda piece: piece["x"].sum(keepdims=True), batch, 10)[0] for _ in range(3)]
 
     monkeypatch.setattr(generation, "spans_machines", lambda _: True)
-    result = dl.train(fit, workers=1, slots_per_worker=2)
-    assert (result.values, result.generations) == ([4950], generations)
+    assert dl.train(fit, workers=1, slots_per_worker=2, max_restarts=0).values == [[4950] * 3]
 
 
 def test_the_function_never_meets_new_rows_with_the_last_calls_state(connected):

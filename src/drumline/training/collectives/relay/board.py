@@ -20,7 +20,7 @@ SEGMENT_BYTES = 8 * 2**20  # The longest vector for one call. Only what is used 
 RESULTS_KEPT = 4  # A member whose work others have done may be this far behind.
 MOST_BYTES_ON_OWN_CORE = 2**18  # With more, the relay would keep a member from work that it overlaps.
 _LINE = 128
-_OFFERED, _DELIVERED, _SLEEPER, _LINES_AT = range(0, 4 * _LINE, _LINE)
+_ORDER, _DELIVERED, _SLEEPER, _LINES_AT = range(0, 4 * _LINE, _LINE)
 _STATE = 8  # In a member's line: twice the calls that it has offered in, and one more while it offers.
 _NOTE = struct.Struct(f"<qqBBB{STAMP_BYTES}s")
 
@@ -61,6 +61,8 @@ class Board:
         self.results: list[Bytes] = list(vectors[members:])
         self._offers = struct.Struct("<" + f"{_NOTE.format[1:]}{_LINE - _NOTE.size}x" * members)
         self._taken = memoryview(self._memory)[_LINES_AT : self._notes_at].cast("q")[:: _LINE // 8]
+        self._states = memoryview(self._memory)[_LINES_AT + _STATE : self._notes_at].cast("q")[:: _LINE // 8]
+        self._heard = 0  # The calls that the relay has seen all offers of.
         self.notes = memoryview(self._memory)[self._notes_at :][: members * _LINE]
         # Its one number is the relay's thread while that sleeps, and 0 while it is awake.
         self.sleeper = memoryview(self._memory)[_SLEEPER : _SLEEPER + 4].cast("i")
@@ -84,18 +86,23 @@ class Board:
         """True once in a call. Whoever gets that fills the member's slot, and calls `offer`."""
         return _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * call + 1)
 
-    def offer_state(self, member: int, call: int) -> tuple[bool, bool]:
-        """Whether the offer has been claimed, and whether it has been made."""
-        state = _atomics.add(self._memory, _LINES_AT + member * _LINE + _STATE, 0)
-        return state > 2 * call, state > 2 * call + 1
-
     def offer(self, member: int, note: Note) -> None:
         """The slot has been filled."""
         _NOTE.pack_into(self._memory, self._notes_at + member * _LINE, *note)
-        if _atomics.add(self._memory, _OFFERED, 1) % self.members == 0:
+        _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * note.call + 2)
+        if self._offered_calls() > note.call:
             # An idle core is slow to wake, and this one is about to be idle.
             _turns.ring(self.bell, self.sleeper[0] if note.size <= MOST_BYTES_ON_OWN_CORE else 0)
-        _atomics.raise_to(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * note.call + 2)
+
+    def has_offer(self, member: int, call: int) -> bool:
+        return self._states[member] >= 2 * call + 2
+
+    def recover(self, member: int, call: int) -> None:
+        """Whoever had a claim has died. The offer can be claimed again, or else the relay hears of it."""
+        if self.has_offer(member, call):
+            _turns.ring(self.bell, 0)
+        else:
+            _atomics.store(self._memory, _LINES_AT + member * _LINE + _STATE, 2 * call)
 
     def await_result(self, call: int, spin_s: float) -> tuple[Note, Bytes]:
         """Call `begin_at` with the next call once it has been copied."""
@@ -105,9 +112,14 @@ class Board:
 
     # The relay's side.
 
+    def answer_bell(self) -> bool:
+        """Whether all slots are full with a new call's vectors. It may ring twice for one."""
+        os.eventfd_read(self.bell)
+        before, self._heard = self._heard, self._offered_calls()
+        return self._heard > before
+
     def take_offers(self) -> tuple[Note, tuple[bytes, ...]]:
         """The first member's note with the flags of all, and each member's stamp."""
-        os.eventfd_read(self.bell)
         fields = self._offers.unpack_from(self._memory, self._notes_at)
         call, size, op, dtype = fields[:4]
         return Note(call, size, op, dtype, reduce(or_, fields[4::6]), fields[5]), fields[5::6]
@@ -128,6 +140,12 @@ class Board:
         return memoryview(self._memory)[at : at + size], partial(
             _atomics.store, self._memory, _DELIVERED, call + 1, True
         )
+
+    def _offered_calls(self) -> int:
+        _atomics.add(self._memory, _ORDER, 1)  # Of two who offer at once, one must see the other.
+        least = min(self._states)
+        _atomics.add(self._memory, _ORDER, 1)  # And no note may be read before its state.
+        return least // 2
 
     def _result_note_at(self, call: int) -> int:
         return self._notes_at + (self.members + call % RESULTS_KEPT) * _LINE

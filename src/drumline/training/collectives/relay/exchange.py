@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from drumline.errors import Error
-from drumline.rpc.frames import ConnectionLostError
 from drumline.training.collectives.connect import Listener, dial_peer, receive_descriptors
 from drumline.training.collectives.exchange import ADD_WORDS, Array, Combiner
 from drumline.training.collectives.link import Link
@@ -77,11 +76,12 @@ class RelayExchange:
             self._board.offer(member, Note(self.call, len(vector), *combiner, flags, stamp))
 
     def has_offered(self) -> bool:
-        """Whether a fork has made this member's offer. None may still be at it."""
-        is_claimed, is_made = self._board.offer_state(self._member, self.call)
-        if is_claimed and not is_made:
-            raise ConnectionLostError(f"a process of rank {self._rank} ended while it offered a sum")
-        return is_made
+        """Whether any process has made this member's offer."""
+        return self._board.has_offer(self._member, self.call)
+
+    def recover_offer(self) -> None:
+        """Call it once the forks that may have been making this member's offer have ended."""
+        self._board.recover(self._member, self.call)
 
     def collect(self, spin_s: float, meanwhile: Callable[[], None]) -> tuple[Note, Bytes]:
         """End a call in which any member may have made this one's offer."""

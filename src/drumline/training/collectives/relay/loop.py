@@ -91,6 +91,8 @@ class Relay:
         self._wires.close()
 
     def _on_bell(self) -> None:
+        if not self.team.board.answer_bell():
+            return
         self.team.send_ahead()
         self._wires.pass_own_frames()  # Its own part may be the last that this hub lacks.
         self.team.on_offers()

@@ -67,6 +67,8 @@ class Helping:
             elif relay and is_helped:
                 group.meanwhile()  # Or it would have to wake for that first.
             is_void = is_helped and not helpers.all_answer(answer, count - len(work.own_pieces))
+            if is_void and relay:
+                relay.recover_offer()
             if not (relay and relay.has_offered()):
                 if is_void:
                     loop.table.put(task.shelf, batch, rows, task.form, group.flags, is_kept=True)
