@@ -42,7 +42,7 @@ Shares are of the step, with their standard errors. Where both gangs of the seco
 | The helpers' message is checked without `id` (3649e5f9). Each call of it ran a member's two audit hooks | 0.43 to 0.30 ms for a message, on one host | Yes |
 | Helpers are woken as the call begins, and poll for the message (e934bca1) | **It lost** 6 ± 2% | No (31078245) |
 | They are woken with the sum | It lost about as much | No |
-| **They get a guessed message at once** (50d8874f) | 1.0 ± 0.7 ms | Yes |
+| **They get a guessed message at once** (50d8874f) | 1.0 ± 0.7 ms | [Deleted later](piece-loop.md#the-guessed-message) |
 | A member and its helpers sleep while they wait (73cbb8f5) | With no polling at all, 4 ± 2%. The member's part alone, 0.9 ± 0.7 ms | Yes |
 | A helper that has no piece is awaited only after the offer (a859cce7) | Not timed alone | Yes |
 | A hub answers first those whom it saw come last (c6262495) | 0.8 ± 0.8 ms | Replaced by the next |

@@ -1,4 +1,4 @@
-/* Combines vectors, for `_loop.c` and `relay/_turns.c`. */
+/* Combines vectors, for `_loop.c`, `_pieces.c` and `relay/_turns.c`. */
 #include <stdint.h>
 #include <string.h>
 

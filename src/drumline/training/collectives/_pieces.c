@@ -6,11 +6,10 @@
 #define Py_LIMITED_API 0x030b0000
 #include <Python.h>
 #include <stdatomic.h>
-#include <stdint.h>
-#include <string.h>
+
+#include "_combine.h"
 
 enum { MOST_PIECES = 16, NOTE_BYTES = 128, IS_ADDING = 1 << MOST_PIECES };
-enum { FLOAT32, FLOAT64, INT64 };
 
 typedef struct {
     _Atomic uint64_t taken; /* Their number in the lowest byte, and above it the shelf's key. */
@@ -22,20 +21,6 @@ typedef struct {
     uint64_t bytes, dtype;
     char call[NOTE_BYTES - 16];
 } Note;
-
-#define ADD(type) \
-    for (size_t at = 0; at < bytes; at += sizeof(type)) { \
-        type a, b; \
-        memcpy(&a, sum + at, sizeof a), memcpy(&b, result + at, sizeof b); \
-        a = a + b; \
-        memcpy(sum + at, &a, sizeof a); \
-    }
-
-static void add(char *restrict sum, const char *restrict result, size_t bytes, uint64_t dtype) {
-    if (dtype == FLOAT32) { ADD(float) }
-    else if (dtype == FLOAT64) { ADD(double) }
-    else { ADD(uint64_t) }
-}
 
 /* One process adds at a time, and goes on while the next piece has ended. No other waits for it. */
 static int finish(Tally *tally, const Note *notes, char *cells, size_t stride, uint64_t number, uint64_t count,
@@ -49,7 +34,7 @@ static int finish(Tally *tally, const Note *notes, char *cells, size_t stride, u
             const char *piece = next == number ? result->buf : cells + next * stride;
             size_t bytes = next == number ? (size_t)result->len : notes[next].bytes;
             if (bytes > stride) continue;
-            next ? add(sum, piece, bytes, notes[next].dtype) : (void)memcpy(sum, piece, bytes);
+            next ? combine(SUM, notes[next].dtype, sum, piece, sum, bytes) : (void)memcpy(sum, piece, bytes);
         }
         if (next == count) return 1;
         if (atomic_compare_exchange_strong(&tally->ended, &ended, ended & ~IS_ADDING)) return 0;
