@@ -548,3 +548,52 @@ def test_the_program_gets_no_put_that_misses_what_its_task_has_fitted(shared_clu
     text = FITTING.partition("    print(")[0] % ("WORDS['bus'] = 3", maker)
     done = shared_cluster.run(TOP + textwrap.dedent(text) + "print(dl.get(fitted).encode())", check=False)
     assert "(3, None)" in done.stdout or "WORDS" in done.stderr
+
+
+def test_a_result_may_be_an_optimizer_whose_step_pytorch_has_wrapped(output):
+    pytest.importorskip("torch")
+    text = """
+        import torch
+
+        class Sign(torch.optim.Optimizer):
+            def step(self):
+                return 1
+
+        print(dl.get(dl.remote(lambda: Sign([torch.ones(1)], {})).remote()).step())
+    """
+    assert output(text) == "1"
+
+
+@open_bug("a filled cache looks like a fit")
+def test_a_result_may_have_filled_a_cache_in_one_of_the_scripts_constants(output):
+    text = """
+        from functools import cached_property
+
+        class Settings:
+            @cached_property
+            def scale(self):
+                return 2
+
+        SETTINGS = Settings()
+
+        class Model:
+            def predict(self):
+                return SETTINGS.scale
+
+        print(dl.get(dl.remote(lambda: (model := Model()).predict() and model).remote()).predict())
+    """
+    assert output(text) == "2"
+
+
+@open_bug("a worker's copy of the class has no slots")
+def test_a_result_may_be_of_a_scripts_class_with_slots(output):
+    text = """
+        import dataclasses
+
+        @dataclasses.dataclass(slots=True)
+        class Score:
+            value: int
+
+        print(dl.get(dl.remote(lambda: Score(1)).remote()).value)
+    """
+    assert output(text) == "1"

@@ -112,3 +112,19 @@ def test_a_hang_of_all_ranks_in_set_up_is_ended():
         return gang.generation
 
     assert train(fit, workers=1, step_timeout=1) != [0]
+
+
+@known("it looks like a model that the helper has trained", raises=dl.TaskError)
+def test_a_helper_may_convert_a_tracked_constant_below_its_loop():
+    def helper(gang, w, mu):
+        for _ in gang.epochs(2):
+            w += mu
+        mu = mu.astype(np.float32)
+
+    def fit(gang):
+        w, mean = np.zeros(1), np.ones(1)
+        gang.track(w=w, mean=mean)
+        helper(gang, w, mean)
+        return (w + mean).item()
+
+    assert train(fit, workers=1) == [3]

@@ -9,6 +9,7 @@ import xxhash
 
 from drumline.runtime.code import namespace
 from drumline.runtime.code.code_names import READS_GLOBAL, names_used
+from drumline.runtime.code.ownership import is_users
 from drumline.runtime.code.serialization import CodePickler, is_plain, noting_code, noting_refs
 
 Key = tuple[str, str]  # A variable's name twice, or a class's id and the full name of its attribute.
@@ -87,11 +88,20 @@ def attributes_of(code: Iterable[Any]) -> dict[Key, Any]:
     found: dict[Key, Any] = {}
     for cls in (each for each in code if issubclass(type(each), type) and each.__module__ == "__main__"):
         members = {name: _own(vars(each)) for name, each in namespace.members_of(cls).items()}
-        methods = {name: each for name, each in vars(cls).items() if type(each) is FunctionType}
+        methods = {name: _unwrapped(each) for name, each in vars(cls).items() if type(each) is FunctionType}
         own = _own(vars(cls)) | methods | members | {"": None}  # That one tells that the class is among them.
         listed = vars(cls).get("__per_process__", ())
         found |= {namespace.key_of(cls, name): each for name, each in own.items() if name not in listed}
     return found
+
+
+def _unwrapped(method: FunctionType) -> FunctionType:
+    """A library's wrapper is no state. PyTorch puts one around an optimizer's `step` at its first use."""
+    while type(inner := vars(method).get("__wrapped__")) is FunctionType:
+        if is_users(method.__globals__.get("__name__")):
+            break
+        method = inner
+    return method
 
 
 def _own(attributes: Mapping[str, Any]) -> dict[str, Any]:
