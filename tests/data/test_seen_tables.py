@@ -7,6 +7,7 @@ import polars as pl
 import pytest
 
 import drumline as dl
+from drumline.runtime.replay import facts
 from tests.support import fake_s3
 
 pytestmark = pytest.mark.usefixtures("only_loopback", "connected")
@@ -137,3 +138,22 @@ def test_a_read_counts_only_for_its_own_store(s3_store):
         dl.from_polars(rows).write_parquet(
             "s3://b/two-stores", overwrite=True, storage_options=other.options()
         )
+
+
+@pytest.mark.parametrize("lookup", ["lookup.parquet", "*p.parquet"])
+def test_a_read_of_a_file_beside_a_table_is_no_new_read_of_that(table, rival, lookup):
+    pl.DataFrame({"id": [1]}).write_parquet(table.parent / "lookup.parquet")
+    put(old := dl.read_parquet(table).collect(), table)
+    rival(2)
+    dl.read_parquet(table.parent / lookup).collect()
+    with refusal():
+        put(old, table)
+
+
+def test_a_querys_named_files_are_noted_as_one_read(table, rival):
+    days = [dl.read_parquet(each, hive_partitioning=True) for each in table.glob("*/*.parquet")]
+    old = dl.concat(days).collect()
+    assert len(days) == 2 and len(facts.find("parquet", str(table.resolve()))) == 1
+    rival(2)
+    with refusal():
+        put(old, table, 2)

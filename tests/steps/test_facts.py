@@ -1,5 +1,7 @@
 """What one process of a job has learnt, the others know."""
 
+from tests.formats.test_added_entries import log_of
+
 FACTS = """
     from drumline.runtime.replay import facts
 
@@ -60,3 +62,20 @@ def test_a_step_that_begins_again_drops_its_facts(night):
     assert "known: program=a first=a second=b\nknown: program=a first=a second=a second=b\n" in night.output
     assert night.submit("--env=TRY=c", "--redo=second", "--redo=program") != 0
     assert "known: first=a program=c second=c\n" in night.output
+
+
+def test_a_note_fetches_no_known_facts_and_a_refusal_misses_none(monkeypatch):
+    notes, fetched = {}, []
+    log, child = log_of(notes, monkeypatch), log_of(notes, monkeypatch)
+    listed = log._list
+    monkeypatch.setattr(log, "_list", lambda *span: fetched.extend(found := listed(*span)) or found)
+    child.facts(is_quick=True)
+    for number in range(100):
+        assert len(log.facts(is_quick=True)) == number
+        log.add_fact({"value": number}, None)
+    assert len(fetched) < 100
+    child.add_fact({"value": "late"}, None)
+    assert len(log.facts()) == 101
+    child.facts(is_quick=True)
+    child.add_fact({"value": "last"}, None)
+    assert log.facts(is_quick=True)[-1] == {"value": "last"}

@@ -54,7 +54,8 @@ class Seen(NamedTuple):
 
     def _note(self, deed: str, version: object, folders: Collection[str], window: bytes = b"") -> None:
         value = deed, version, tuple(sorted(folders)) if len(folders) <= _MOST_FOLDERS else WHOLE, window
-        for fact in reversed(self.noted()) if deed == _READ else ():
+        earlier = facts.find(self.kind, self.key, nests=self.nests, is_quick=True) if deed == _READ else []
+        for fact in reversed(earlier):
             # The program may be redone without its steps.
             if (fact.key, fact.value) == (self.key, value) and fact.step != "program":
                 return

@@ -5,7 +5,9 @@ A read of single files has the tag of their write instead, since it lists no fol
 
 import os
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from posixpath import basename, commonprefix, dirname
 from typing import Any
 
@@ -23,6 +25,7 @@ from drumline.s3.client import S3Client
 # So that a job's log does not grow with its input. The last folders of a table are the likeliest to change.
 _MOST_FOLDERS = 2000
 _MOST_TABLES = 16  # More are noted as one, under the folder that has them all.
+_named: ContextVar[dict[str, tuple[list[str], S3Client | None]] | None] = ContextVar("named", default=None)
 
 
 def seen_of(table: str, s3: S3Client | None) -> Seen:
@@ -35,6 +38,19 @@ def note_missing(folder: str, s3: S3Client | None) -> None:
     seen_of(table := table_of(folder), s3).read(None, [folder[len(table) + 1 :]])
 
 
+@contextmanager
+def as_one_read() -> Iterator[None]:
+    """Notes all single files that a query's sources name together, since each note is a durable write."""
+    named: dict[str, tuple[list[str], S3Client | None]] = {}
+    token = _named.set(named)
+    try:
+        yield
+    finally:
+        _named.reset(token)
+        for paths, s3 in named.values():
+            note_read(paths, None, None, s3)
+
+
 def note_read(
     paths: Collection[str], whole: Collection[str] | None, window: Window | None, s3: S3Client | None
 ) -> None:
@@ -44,6 +60,8 @@ def note_read(
     """
     if paths and not (paths := [path for path in paths if path.endswith(".parquet")]):
         return
+    if whole is None and not window and (named := _named.get()) is not None:
+        return named.setdefault(seen_of("", s3).kind, ([], s3))[0].extend(paths)
     tables = {table_of(each) for each in whole or set(map(dirname, paths))}
     if len(tables) > _MOST_TABLES:
         tables = {commonprefix([f"{each}/" for each in tables]).rpartition("/")[0]}
@@ -66,7 +84,7 @@ def unseen_change(
 
     `droppers` gives the tags of the commits that may have emptied a folder.
     """
-    noted = seen.noted(with_redone=True)
+    noted = [each for each in seen.noted(with_redone=True) if not _has_passed_by(each, seen.key)]
     top = min([seen.key, *(fact.key for fact in noted)], key=len)
     inner, seen = seen.key[len(top) + 1 :], seen._replace(known=[_named_from(top, each) for each in noted])
     if not (versions := seen.versions()):
@@ -85,6 +103,13 @@ def unseen_change(
             for read in (each for each in reads if _has_missed(each, folder, names)):
                 return others[folder], read
     return None
+
+
+def _has_passed_by(fact: Fact, table: str) -> bool:
+    """Whether it is a read of other files in a folder around the table, which has not looked into that."""
+    if len(fact.key) >= len(table) or not isinstance(version := fact.value[1], tuple):
+        return False
+    return not (version[1] or any(is_within(f"{fact.key}/{each}", table) for each in version[0]))
 
 
 def _has_missed(read: Read, folder: str, names: list[str]) -> bool:

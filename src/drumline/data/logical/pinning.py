@@ -9,6 +9,7 @@ import polars as pl
 
 from drumline.data.files.files import FileSource
 from drumline.data.files.partition_choice import Window
+from drumline.data.files.seen_files import as_one_read
 from drumline.data.logical.fingerprint import fingerprint
 from drumline.data.logical.lowered import Read
 from drumline.data.logical.optimizer import optimize, planning
@@ -41,9 +42,8 @@ def pin(plan: Plan, saved: Sequence[bytes] | None = None) -> Pinned:
             dumps_function(node.fn, "the function given to map_batches")
     if (pins := saved) is None:
         windows = windows_of(plan)
-        pins = [
-            each.pin(windows.get(each)) if isinstance(each, FileSource) else each.pin() for each in sources
-        ]
+        with as_one_read():
+            pins = [e.pin(windows.get(e)) if isinstance(e, FileSource) else e.pin() for e in sources]
         reads = cache(partial(reads_of, plan))
         for each in sources:
             if note := getattr(each.listing if isinstance(each, FileSource) else each, "note_query", None):

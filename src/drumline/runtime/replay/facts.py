@@ -41,7 +41,7 @@ def note(kind: str, key: str, value: object, pins: bool | None = None, nests: bo
     place = _place()
     fields = {"kind": kind, "key": key, "value": value, "step": place.step, "begun": place.begun}
     with _noting:
-        if _fields_of(kind, key, place, nests)[-1:] == [fields]:
+        if _fields_of(kind, key, place, nests, is_quick=True)[-1:] == [fields]:
             return
         if place.cluster:
             job_log().add_fact(fields, pins)
@@ -51,12 +51,17 @@ def note(kind: str, key: str, value: object, pins: bool | None = None, nests: bo
             _unlogged.append(fields)
 
 
-def find(kind: str, key: str, with_redone: bool = False, nests: bool = False) -> list[Fact]:
-    """Oldest first. With `nests` the key is a folder, and those around it and within it count too."""
+def find(
+    kind: str, key: str, with_redone: bool = False, nests: bool = False, is_quick: bool = False
+) -> list[Fact]:
+    """Oldest first. With `nests` the key is a folder, and those around it and within it count too.
+
+    `is_quick` is `JobLog.facts`'s, so no refusal may rest on it.
+    """
     if in_worker():
-        return call_in_session(None, find, kind, key, with_redone, nests)
+        return call_in_session(None, find, kind, key, with_redone, nests, is_quick)
     place = _place()
-    noted = _fields_of(kind, key, place, nests)
+    noted = _fields_of(kind, key, place, nests, is_quick)
     found = (Fact(e["value"], e["step"], e["begun"] in place.redone, e["key"]) for e in noted)
     return [each for each in found if with_redone or not each.is_redone]
 
@@ -83,9 +88,9 @@ def _place() -> _Place:
     return _Place() if is_elsewhere or (place.file and not os.path.exists(place.file)) else place
 
 
-def _fields_of(kind: str, key: str, place: _Place, nests: bool) -> list[dict[str, Any]]:
+def _fields_of(kind: str, key: str, place: _Place, nests: bool, is_quick: bool) -> list[dict[str, Any]]:
     if place.cluster:
-        noted = job_log().facts()
+        noted = job_log().facts(is_quick)
     elif place.file:
         lines = Path(place.file).read_text().split("\n")[:-1]  # Another process may be writing the last.
         noted = [pickle.loads(bytes.fromhex(line)) for line in lines]

@@ -31,6 +31,7 @@ _PART_BYTES = 768 << 10
 _FIRST_PART, _FIRST_UNLOGGED = 2**31, 2**32  # Entries have the indices below the parts of their bodies.
 _MOST_PARTS = 1024
 _FIRST_FACT = 2**62
+_PLACE = 1 << 20  # The indices among which facts that are added at the same time draw.
 
 
 class Entry(NamedTuple):
@@ -116,21 +117,27 @@ class JobLog:
         return [each for each in found if fields.items() <= each.fields.items()]
 
     def add_fact(self, fields: dict[str, Any], pins: bool | None) -> None:
-        """Child processes add them too. So an index is the attempt, the count of its facts, and chance."""
-        count = sum(index >= self._first_own_fact for index in list(self._facts))
-        index = self._first_own_fact + (count << 20) + secrets.randbits(20)
+        """Child processes add them too. So an index is the attempt, a place after all known, and chance."""
+        index = self._last_place() + _PLACE + secrets.randbelow(_PLACE)
         self._ask(
             NoteCall(self.caller, index, _MARK + pickle.dumps(("fact", fields, self.caller.attempt)), pins)
         )
         self._facts[index] = fields
 
-    def facts(self) -> list[dict[str, Any]]:
-        """Those of all the job's processes, oldest first."""
-        for each in self._list(self._first_unread_fact, 2**63):
+    def facts(self, is_quick: bool = False) -> list[dict[str, Any]]:
+        """Those of all the job's processes, oldest first.
+
+        A quick look may miss one that another process was adding while this one added several.
+        """
+        is_quick = is_quick and self._first_unread_fact == self._first_own_fact
+        for each in self._list(self._last_place() if is_quick else self._first_unread_fact, 2**63):
             if each.note and each.index not in self._facts:
                 self._facts[each.index] = pickle.loads(each.note.removeprefix(_MARK))[1]
         self._first_unread_fact = self._first_own_fact
         return [self._facts[index] for index in sorted(self._facts)]
+
+    def _last_place(self) -> int:
+        return max([self._first_own_fact, *self._facts]) // _PLACE * _PLACE
 
     def saved_step(self, run: str) -> int | None:
         """It opens no session, which must wait until stored code is loaded."""
