@@ -360,6 +360,15 @@ def test_no_other_member_has_the_digest_of_a_function_that_would_give_another_re
         functions.close()
 
 
+@pytest.mark.xfail(reason="only the sampled checks compare what a system call shows")
+def test_nor_of_one_that_asks_the_system(tmp_path):
+    with open(tmp_path / "file", "w") as file:
+        fn, reach = partial(os.get_inheritable, file.fileno()), Reach(())
+        first = reach.digest(fn, 0)
+        os.set_inheritable(file.fileno(), True)
+        assert first == UNKNOWN or first != reach.digest(fn, 0)
+
+
 def test_a_helper_that_sleeps_through_calls_is_not_awaited_and_then_has_the_newest_state():
     team, functions = helpers.Helpers(1, work, ALONE), rebound()
     try:
