@@ -40,6 +40,8 @@ We had expected that letting it lag would win, since it keeps its rows. With spa
 - At 13 new twins a minute, some team nearly always lacks one. [That held checkpoints back without end](bugs/lost-twins-held-checkpoints-without-end.md).
 - A hub answers the slowest relays first, so the twins that count came last. It now answers each team's quicker twin first.
 
+**Neither that order nor the new rule for a twin that lags has been timed on the gauge.** The order rests on [the figures for teams](hops.md), and the rule on the model above.
+
 ## What is in the way
 
 - The model gives a new twin its rows at once. [A real one fetches them for an epoch](lagging-copies.md), and the gauge had none.
