@@ -202,3 +202,25 @@ def test_an_answer_with_another_length_or_stamp_is_not_placed(team):
     for text in [*odd, team.frame(0, 1, stamp=b"other"), *(whole[:end] for end in (0, 5, HEADER.size, -1))]:
         assert team.end.place_expected(1, text) == 0
     assert team.end.place_expected(1, whole) == len(whole)
+
+
+def test_a_call_that_is_offered_before_the_rules_have_seen_the_last_result_follows_it(team):
+    """A second ring may wait behind the answers, and the members may be quick once those have woken them."""
+    for post in range(3):
+        team.answer(post, post + 1)
+    team.end.board.offer(0, Note(1, 4 * FLOATS, 0, 0, 0, bytes(STAMP_BYTES)))
+    team.end.send_ahead()
+    team.end.on_offers()
+    assert [(part.call, part.sum_digest) for part in team.parts.values()] == [(1, 6)] * 3
+    for post in range(3):
+        team.answer(post, post + 4)
+    team.end.catch_up()
+    assert team.end.delivered == 2
+
+
+def test_a_second_ring_for_one_call_leaves_the_relay_free():
+    cores = os.sched_getaffinity(0)
+    with RelayedGang("a") as gang:
+        gang.run(lambda group: group.barrier())
+        _turns.ring(gang.relays[0].team.board.bell, thread := gang._threads[0].native_id)
+        wait_for(lambda: os.sched_getaffinity(thread) == cores)

@@ -91,11 +91,10 @@ class Relay:
         self._wires.close()
 
     def _on_bell(self) -> None:
-        if not self.team.board.answer_bell():
-            return
-        self.team.send_ahead()
-        self._wires.pass_own_frames()  # Its own part may be the last that this hub lacks.
-        self.team.on_offers()
+        if self.team.board.answer_bell():
+            self.team.send_ahead()
+            self._wires.pass_own_frames()  # Its own part may be the last that this hub lacks.
+            self.team.on_offers()
         with contextlib.suppress(OSError):  # A sandbox may forbid it.
             os.sched_setaffinity(0, self._cores)  # The last member may have bound it to its own.
 

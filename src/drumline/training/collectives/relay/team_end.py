@@ -158,6 +158,7 @@ class TeamEnd:
 
     def send_ahead(self) -> None:
         """Call it when the bell rings, and then `on_offers`."""
+        self.catch_up()  # The members may have answered a result that the rules have yet to see.
         self._rang_at = perf_counter()
         if self._pattern and self._outlet and not self._results and self.agreement.is_idle:
             turn_s = self._usual_s + self.round_trip_s
