@@ -92,10 +92,11 @@ class Sampler:
         timeline.seconds += seconds
         if seconds > STANDSTILL_S and self._cpu_s - cpu_s < seconds / 100:
             return self._add(Line(), [Share("fault", "", seconds, "its program stood still")], seconds)
-        frames = current_frames()
         calls = list(self._calls) or [BlockedCall(threading.main_thread().ident or 0)]
-        for call in calls:
-            line, each_s = self._line(frames.get(call.thread)), seconds / len(calls)
+        # In a variable, the frames would form a cycle with this one, and keep the program's refs alive.
+        lines = list(map(self._line, map(current_frames().get, [call.thread for call in calls])))
+        for call, line in zip(calls, lines, strict=True):
+            each_s = seconds / len(calls)
             kind, part = call.waits[-1] if call.waits else (line.kind, "")
             shares = self.share_query(line.where, each_s) if kind == "query" else [Share(kind, part, each_s)]
             shares = call.revise(shares)
