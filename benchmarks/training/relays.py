@@ -98,8 +98,8 @@ class Gang:
             for fd, _ in poller.poll(0):
                 serve[fd]()
             for machine, (offer, delivered) in teams.items():
-                if machine == LAST + TEAMS and not self.offered[LAST, :, steps[machine]].all():
-                    continue
+                if machine == LAST + TEAMS and not self.woke[LAST, :, steps[machine]].all():
+                    continue  # Or this twin, which need not wake, would send first.
                 if (step := steps[machine]) < self.steps and due[machine] <= clock():
                     self.offered[machine, :, step], due[machine] = clock(), np.inf
                     offer(step)
