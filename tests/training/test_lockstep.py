@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import ctypes
+import gc
 import logging
 import math
 import mmap
@@ -16,6 +17,7 @@ import threading
 import time
 import weakref
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -265,6 +267,15 @@ def test_a_fork_that_wakes_after_an_epochs_checks_still_gets_its_sum(clean):
 
     weights, counts = train(each_step=each_step)
     assert (weights, counts.turns) == (clean, 2 * STEPS - 3), counts.obstacle
+
+
+def test_forks_leave_no_memory_mapped_while_the_collector_is_off():
+    def run(gang):
+        gc.disable()
+        return fit(gang)[1].starts, "drumline-turns" in (maps := Path("/proc/self/maps").read_text()), maps
+
+    starts, has_desk, maps = dl.train(run, rows(), workers=2, slots_per_worker=2).values[0]
+    assert (starts, has_desk, maps.count("drumline-pieces")) == (1, False, 1)
 
 
 @pytest.mark.parametrize("is_new", [False, True])

@@ -189,6 +189,8 @@ class Lockstep:
             has_paid = band.called >= PAYING_TURNS and monotonic() >= band.pays_at
             self.band, self.obstacle, self._failures = None, obstacle, 0 if has_paid else self._failures + 1
             band.forks.end()
+            for each in band.forks.table, band.fingerprint:  # Cycles, and the collector may be off.
+                vars(each).clear()
 
 
 def _may_fork(slots: int) -> bool:
