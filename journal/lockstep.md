@@ -45,8 +45,36 @@ Memory is not bounded within a step, since no limit of the kernel's covers inher
 
 ## What it gains
 
-GAINS
+Both tables compare one build with itself, with the forks' start turned off. So helpers have all their newest changes. The bits were equal in every turn.
+
+**On 48 real machines it took 13 ± 1% off the step.** The gang had 64 workers of 4 slots, and real rows. Mean ms, in three alternate rounds:
+
+| Bare sockets | 0.8.0 | Helpers | Lockstep |
+|---|---|---|---|
+| 8.82, 8.95, 8.99 | 14.87, 17.92, 15.65 | 14.28, 15.28, 15.55 | **12.26, 13.56, 13.43** |
+
+**On the gauge it gained only 5.1 ± 1.3%,** and lost in 3 pairs of 24. Each row has six pairs of turns on a quiet host, of 600 steps or 300 when robbed, and lockstep always went first. Mean ms, with standard errors:
+
+| | Script | Helpers | Lockstep | Gain | The worst pair |
+|---|---|---|---|---|---|
+| Calm | 5.46 | 6.95 | 6.60 | 4.9 ± 1.6% | 0% |
+| Robbed | 12.25 | 15.91 | 15.12 | 4.8 ± 3.2% | -9% |
+| Calm, with rows | 5.43 | 7.81 | 7.39 | 5.0 ± 3.7% | -7% |
+| Robbed, with rows | 12.56 | 17.82 | 16.80 | 5.6 ± 2.2% | 1% |
+
+The gauge's imitation of a host writes to shared memory, which would end every fork. So it was given one more line, which lets `mprotect` pass over its own mapping.
+The rough patch gained more there, but it had no probe, compared states after the offer, and met slower helpers.
+
+## What is in the way
+
+The step is still 1.47 times that of bare sockets on real machines, and 1.2 to 1.4 on the gauge. Before its first piece a member spends these µs of processor time, by timers that add some of their own, on a busy host:
+
+| The update | The loop | The call's start | The digest | The probe |
+|---|---|---|---|---|
+| 102 | 128 | 289 | 140 | 229 |
+
+Some of the probe's time only warms the caches for the first piece. With 16 pieces on 4 slots, the forks cannot make up a delay that is shorter than a piece.
 
 ## What was not built
 
-Forks end at any other collective call, at validation, and at rows other than the loader's batch. Gangs without relays have only helpers.
+Forks end at any other collective call, at validation, and at rows other than the loader's batch. Gangs without relays have only helpers. PyTorch's steps were not timed.

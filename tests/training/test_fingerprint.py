@@ -97,3 +97,17 @@ def test_scratch_space_that_the_loop_changes_shows_from_then_on(change):
         if step == 1:
             exec(change, {"box": box})
     assert digests[0] == digests[1] != digests[2] == digests[3]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="No walk follows a class's special methods, for helpers or for forks",
+)
+def test_a_special_method_that_the_loop_assigns_shows(monkeypatch):
+    monkeypatch.setattr(Net, "__len__", lambda _: 1, raising=False)
+    fingerprint = Fingerprint(net := Net(), 2**23, ())
+    before = fingerprint.digest(net, b"")
+    monkeypatch.setattr(Net, "__len__", lambda _: 2)
+    with contextlib.suppress(UnmirroredError):
+        assert fingerprint.digest(net, b"") != before

@@ -28,6 +28,7 @@ import drumline as dl
 from drumline.system import linux
 from drumline.training.driver import generation
 from drumline.training.member.lockstep import forks, leading
+from tests.support.waiting import wait_for
 from tests.training.programs import crash_once_saved
 
 STEPS = 15  # In an epoch.
@@ -286,6 +287,31 @@ def test_a_fork_has_a_bound_on_its_memory(clean, is_new):
 
     weights, counts = train(each_step=each_step)
     assert weights == clean and 6 <= counts.turns <= 8, counts.obstacle
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="No limit of the kernel's covers inherited pages that a fork changes",
+)
+def test_a_forks_bound_holds_within_a_step():
+    def run(gang):
+        forks.MOST_OWN_BYTES, large, own = 32 * 2**20, np.ones(2**23), []
+
+        def step():
+            if gang.step == 8 and is_fork():
+                large.fill(2)
+                os._exit(0)
+            elif gang.step == 8:
+                band = gang._parts.pieces.lockstep.band
+                wait_for(lambda: not band.forks.are_alive())
+                usage = Path(f"/proc/{band.forks._processes[0].pid}/smaps_rollup").read_text()
+                own.append(1024 * int(usage.partition("Private_Dirty:")[2].split()[0]))
+
+        fit(gang, lambda *_: step)
+        return own[0]
+
+    assert dl.train(run, rows(), workers=2, slots_per_worker=2).values[0] <= 32 * 2**20
 
 
 def both(fit):
