@@ -45,6 +45,12 @@ def test_a_write_is_made_once_wherever_its_process_is_lost(anywhere, point):
     assert anywhere.has_died() and (anywhere.ids(), anywhere.text()) == ([0, 1], "x")
 
 
+def test_a_write_that_is_lost_as_it_tidies_up_leaves_nothing_for_polars_to_read(night):
+    fault = "from drumline.data.write.destination import Destination; die_at(Destination, 'delete_folder')"
+    assert night.write(APPEND.format(fault=fault)).submit() == 0
+    assert night.has_died() and night.ids() == [0, 1]
+
+
 def test_a_write_does_not_undo_what_another_job_wrote_meanwhile(night):
     night.write(APPEND.format(fault=f"die_once_stored({OTHER_JOBS_ROW})"))
     assert night.submit() == 1 and "has changed since the write to it was stored" in night.output
@@ -141,20 +147,21 @@ def test_redo_of_a_write_that_was_made_says_so(night):
 
 def test_a_write_that_was_cancelled_is_made_by_the_retry(night):
     night.write("""
-        def wait_once(frame):
-            if first_time("waited"):
+        def wait(frame):
+            if not os.path.exists("cancelled"):  # Each time, since a slow task gets a second attempt.
                 print("under way", flush=True)
                 time.sleep(600)
             return frame
 
         @dl.step
         def add():
-            return append(plus(1).map_batches(wait_once))
+            return append(plus(1).map_batches(wait))
     """)
     first = night.start("--timeout", 600).wait_for_output("under way")
     [job] = [each["id"] for each in night.cluster.status()["jobs"] if each["state"] == "running"]
     night.cluster.cli("cancel", job)
     assert first.wait(check=False).returncode != 0
+    (night.folder / "cancelled").touch()
     assert night.submit() == 0 and night.ids() == [0, 1]
 
 

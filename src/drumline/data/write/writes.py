@@ -168,6 +168,9 @@ def settle(deed: Deed) -> bool | None:
         uncommitted = {each.path.rpartition("/")[2] for each in folder.stagings() if each.is_uncommitted()}
     publish.prepare(current_session(), folder)  # It finishes each commit, or stops it for good.
     if any(each.write.tag == deed.fields["tag"] for each in folder.receipts):
+        for staging in doubts:  # Its removal may have been cut off, and other libraries would read it.
+            with contextlib.suppress(OSError):
+                Staging(folder.destination, f"{folder.path}/{staging}").settle()
         deed.add("written")
         return True
     with folder.naming_errors():
