@@ -11,6 +11,7 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [The night at full size](night.md)
 - [The step of 0.6.0 on 48 machines](night-0.6.0.md)
 - [0.6.0 on one host, beside earlier versions](one-host-0.6.0.md)
+- [The step of 0.9 on 48 machines](the-step-of-0.9.md)
 - [The night at its real size](forty-terabytes.md)
 - [Where the night's time goes, at 40 TB](where-the-time-goes.md)
 - [What the first step of `night` waited for](first-step.md)
@@ -87,7 +88,6 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [The shuffle at a terabyte: two passes, compressed](two-pass-shuffle.md)
 - [The shuffle at 40 TB: bucket by bucket](shuffle-by-bucket.md)
 - [A shuffle that goes on without copies](stashes.md)
-- [Reading around a slow store](detours.md)
 - [Copying only the rows that a gang reads next](next-rows.md)
 - [Packing a shuffle's pieces by bits](bit-packing.md)
 - [After the shuffle: local tasks, few groups and the driver](after-the-shuffle.md)
@@ -127,6 +127,8 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [Questions about the step that only real machines answer](step-on-machines.md)
 - [The step between machines, against its floor](the-steps-floor.md)
 - [A step between machines, hop by hop](hops.md)
+- [A relay's and a hub's turns](relay-turns.md)
+- [What a step costs outside its call](between-two-steps.md)
 - [One hour of the night on 48 machines](the-hour.md)
 - [What a member's step costs, and what exists once](member-tidying.md)
 - [A step pays only for what it uses](step-listeners.md)
@@ -134,13 +136,16 @@ files of its day, so see [the manual](../README.md#documentation) for the presen
 - [A gang's idle cores](cores.md)
 - [Sharing a node's work in pieces](pieces.md)
 - [A member's further slots compute its pieces](helpers.md)
+- [Pieces are added as they end](piece-loop.md)
+- [Further slots go on with the loop](lockstep.md)
 - [Moving members off slow cores: built, measured and removed](slow-cores.md)
 
 ## Placement, replacement and replicas
 
 - [Placing a gang by measurement](placement.md)
 - [Moving a gang off a slow machine](moving.md), [in part](#partly-replaced)
-- [The gang finds its own shape](shape.md)
+- [One rule for leaving a slow machine](leaving-slow-machines.md)
+- [Twins on robbed machines](twins-on-robbed-machines.md)
 - [Second copies of a node's ranks](copies.md), [in part](#partly-replaced)
 - [Copies that lag](lagging-copies.md)
 - [Spare hubs go, and replicas stay](spare-hubs-and-replicas.md)
@@ -288,6 +293,8 @@ The code of these is gone. Read them to learn why the design lost.
 | [A missed set-up is found by its values](set-ups-by-their-values.md) | [Changed variables are declared](declared-variables.md) |
 | [Ending the harm of flags, parted copies and readable secrets](harm-of-flags-and-copies.md) | [Changed variables are declared](declared-variables.md) |
 | [Edits that no code of the loop names](edits-that-libraries-read.md) | [Every difference is an edit](every-difference.md) |
+| [The gang finds its own shape](shape.md) | [One rule for leaving a slow machine](leaving-slow-machines.md) |
+| [Reading around a slow store](detours.md) | A task waits for the store, unless its node is found sick |
 | [One epoch over rows that are sorted by label](sorted-labels.md) | [All rows are scattered](scattering.md) |
 | [Keeping the sides of a random split disjoint](random-split.md) | Rows are [split by their values](split-by-values.md) |
 
@@ -308,8 +315,8 @@ The code of these is gone. Read them to learn why the design lost.
 | [A run's record holds its physical plan](physical-plan.md) | The record holds the plan | Resuming every release's runs, by [the last one's](old-runs.md) |
 | [The exchange between machines](exchange.md) | Hubs | Their place in the members, by [relays](relays.md) |
 | [Relays](relays.md) | Relays | Hubs on spare machines, which [were deleted](spare-hubs-and-replicas.md) |
-| [Moving a gang off a slow machine](moving.md) | The guard of files | The trial and the probe, by [replicas](copies.md). When to move, by [the gang's shape](shape.md) |
-| [Second copies of a node's ranks](copies.md) | A replica races its twin | The choice of suspects, by [the gang's shape](shape.md) |
+| [Moving a gang off a slow machine](moving.md) | The guard of files | The trial and the probe, by [replicas](copies.md). When to move, by [one rule](leaving-slow-machines.md) |
+| [Second copies of a node's ranks](copies.md) | A replica races its twin | The choice of suspects, by [one rule](leaving-slow-machines.md) |
 | [Going on with another size](resizing.md) | Dealing rows to another number of ranks | The rest, by [shared slots](sharing-slots.md) |
 | [Retries and priorities](retries-and-priorities.md) | A retry is the same job, and a lower gang saves before it yields | Starting the program again, by [steps](program-steps.md) |
 | [Draining a node](draining.md) | Moving rows, checkpoints and gangs | Starting a moved program again, by [steps](program-steps.md) |

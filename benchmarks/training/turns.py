@@ -42,7 +42,6 @@ class Design:
     step_rows: int = 524_288
     steps: int = 400
     warm: int = 60  # Steps that are not timed.
-    night: int = 0  # Whether it plans 3 million steps, and so can afford moves. It still ends after `steps`.
     series: int = 0  # Whether it also gives each second's mean and longest step, to show a fault's course.
 
     @classmethod
@@ -71,7 +70,7 @@ def fit(gang: dl.Gang, design: Design) -> dict:
         return padded if design.floats else sums
 
     ends, summed, seen = np.zeros(design.steps), 0, 0
-    for epoch in gang.epochs(10**6 if design.rows else 3_000_000 * design.night // design.steps or 1):
+    for epoch in gang.epochs(10**6 if design.rows else 1):
         for batch in epoch.batches(size):
             sums = gang.map_reduce(backward, batch) if design.pieces else gang.all_reduce(backward(batch))
             model.update(sums := sums[: len(model.sums)])
