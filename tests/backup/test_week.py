@@ -1,5 +1,6 @@
 """The recurring example publishes the same models in a troubled week as in a clean one."""
 
+import contextlib
 import json
 import os
 import signal
@@ -53,8 +54,13 @@ class Week:
         return night
 
     def _cpu_s(self):
-        """Of the nodes, and of their children that have ended."""
-        return sum(sum(psutil.Process(self.cluster.pid(f"n{at}")).cpu_times()[:4]) for at in range(3))
+        """Of the nodes and all their descendants, living or ended."""
+        seconds = 0
+        for node in (psutil.Process(self.cluster.pid(f"n{at}")) for at in range(3)):
+            for each in node, *node.children(recursive=True):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    seconds += sum(each.cpu_times()[:4])
+        return seconds
 
     def wait_for_run(self, day, condition):
         def find(status):

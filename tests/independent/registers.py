@@ -183,6 +183,7 @@ def tell_seat(gang):
 
 def make_restless(record):
     """A gang restarts by choice only to leave a far slower node. This one soon leaves any."""
+    from drumline.training.driver import steering
     from drumline.training.driver.replicas import slow_teams, state
 
     def due(self, teams):
@@ -201,7 +202,7 @@ def make_restless(record):
     def has_settled(self, real=state.ReplicasState.nodes_to_restart_without):
         return real(self) if self._now_s > 3 else []
 
-    slow_teams.SlowTeams.due, state.timing.CHECK_AGAIN_S = due, 2
+    slow_teams.SlowTeams.due, state.timing.CHECK_AGAIN_S, steering.SHORTEST_REST_S = due, 2, 0
     state.ReplicasState._replace_slow, state.ReplicasState._leave_by_restart = find_no_room, leave_by_restart
     state.ReplicasState.nodes_to_restart_without = has_settled
 

@@ -197,7 +197,7 @@ def test_a_gang_stays_if_new_members_would_repeat_the_lines_of_a_log(make_cluste
 
 
 UNTIL_RELEASED = """
-import json, os, sys, time
+import json, os, sys
 import numpy as np
 import drumline as dl
 
@@ -208,8 +208,7 @@ def fit(gang):
         offset = gang.all_reduce(2.0 * (epoch.index + gang.rank))
         for batch in epoch.batches(2):
             if not first_steps and not os.path.exists("released"):
-                # On a crowded host, the throttle alone can leave a node as much time as the others get.
-                time.sleep(0.2 if dl.runtime.context.current_worker().node.id == "n1" else 0.005)
+                sum(range(200_000))
             if kind == "hidden":
                 sys.hidden = getattr(sys, "hidden", 0) + 1
                 total += sys.hidden
@@ -258,6 +257,26 @@ def test_a_gang_leaves_a_slow_node_whose_ranks_fit_on_no_one_other(make_cluster)
 
     generations, stderr = run_beside_small_nodes(make_cluster(nodes=2, slots=2), "plain", has_left)
     assert generations == 2 and "it moves to other nodes, because node n1 is slow" in stderr
+
+
+ONE_SLOW_RANK = """
+import time
+import numpy as np
+import drumline as dl
+
+def fit(gang):
+    total = np.zeros(1)
+    for epoch in gang.epochs(1):
+        for _ in epoch.batches(1):
+            time.sleep(0.07 if gang.rank == 0 else 0.01)
+            total += gang.all_reduce(np.ones(1))
+
+print(dl.train(fit, dl.range(4 * 400), workers=4).generations)
+"""
+
+
+def test_a_short_run_does_not_restart_by_choice(make_cluster):
+    assert make_cluster(nodes=3, slots=2).run(ONE_SLOW_RANK).stdout.split() == ["1"]
 
 
 def test_a_gang_stays_on_a_slow_node_if_a_restart_would_lose_state(make_cluster):

@@ -136,6 +136,50 @@ def test_a_team_without_room_asks_for_one_node_again_and_then_for_a_check_before
     assert state.restart.slow_nodes == ["n1"]
 
 
+def being_checked():
+    slow = SlowTeams()
+    state = ReplicasState([((0, 1), "n0"), ((2, 3), "n1"), ((4, 5), "n2")], None, False, None, slow)
+
+    def refuse(instructions):
+        for each in instructions:
+            if isinstance(each, m.Place):
+                state.handle(m.Refused(each.replica, TOO_FEW_SLOTS))
+
+    def run(seconds, *own_s):
+        for _ in range(round(seconds / m.TICK_S)):
+            for id, each in enumerate(own_s):
+                state.handle(m.Stepped(id, 8, each))
+            refuse(state.handle(m.Ticked()))
+            if nodes := state.nodes_to_restart_without():
+                refuse(state.handle(m.RoomWithout(nodes)))
+
+    run(10, 0.02, 0.24, 0.02)
+    return state, slow, run
+
+
+def test_it_stays_if_the_check_never_passes():
+    state, _, run = being_checked()
+    run(60, 0.02, 0.24, 0.02)
+    assert not state.restart
+
+
+def test_it_stays_if_the_node_recovers_during_the_check():
+    state, slow, run = being_checked()
+    run(3, 0.02, 0.02, 0.02)
+    slow.is_checked = True
+    run(60, 0.02, 0.02, 0.02)
+    assert not state.restart
+
+
+@pytest.mark.xfail(strict=True, reason="a node that has only just become slow is not yet avoided")
+def test_it_does_not_move_to_a_node_that_has_become_slow_during_the_check():
+    state, slow, run = being_checked()
+    run(4, 0.02, 0.24, 0.24)
+    slow.is_checked = True
+    run(2, 0.02, 0.24, 0.24)
+    assert not state.restart or "n2" in state.restart.slow_nodes
+
+
 def test_a_gang_is_calm_again_a_while_after_its_last_trouble():
     state = ReplicasState([((0,), "n0"), ((1,), "n1")], None, False, obstacle="it cannot be copied")
 

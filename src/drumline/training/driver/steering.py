@@ -22,6 +22,7 @@ T = TypeVar("T")
 
 LOOK_S = 0.5
 FIRST_LOOKS, MOST_LOOKS = 4, 1200  # In a row that find room. They double, in case those slots come and go.
+SHORTEST_REST_S = 150.0  # Of a run that restarts by choice. That takes some 3 s, or 2% of this.
 
 
 class Steering:
@@ -54,8 +55,11 @@ class Steering:
                 yielding.want_end(SpreadError("its ranks spread out over more slots"))
             elif restart := self._replicas.state.restart:
                 yielding.want_end(restart)
-            elif self._run.restarts.limit:
+            elif self._run.restarts.limit and not self._ends_soon():
                 await self._look_for_room(asked)
+
+    def _ends_soon(self) -> bool:
+        return (left_s := self._run.progress.left_s) is not None and left_s < SHORTEST_REST_S
 
     async def _look_for_room(self, asked: AdmitGang) -> None:
         if nodes := self._replicas.state.nodes_to_restart_without():
