@@ -79,7 +79,10 @@ class _Handler(BaseHTTPRequestHandler):
 
     def answer(self):
         self.s3, url = self.server.s3, urlsplit(self.path)
-        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.body = self.rfile.read(length := int(self.headers.get("Content-Length", 0)))
+        if len(self.body) < length:  # Its client was killed, and S3 stores no part of an object.
+            self.close_connection = True
+            return None
         if url.query == "delete":
             return self.delete_many()
         is_sts = self.command == "POST" and not url.query
