@@ -1,5 +1,6 @@
 """Maps that were deleted for room are made again with only the buckets that the repair reads."""
 
+import math
 from unittest.mock import Mock
 
 import pytest
@@ -7,6 +8,7 @@ from polars.testing import assert_frame_equal
 
 from drumline.data.operators.parcels import Locations, MapOutput
 from drumline.data.planner import sizes
+from drumline.data.scheduler import spares
 from drumline.data.scheduler.executors import engine_of
 from drumline.errors import DataLostError
 from drumline.runtime.session.connecting import current_session
@@ -18,6 +20,8 @@ def test_rows_and_their_order_are_the_same_from_trimmed_maps(name, connected, mo
     make, tiny = QUERIES[name]
     for key, value in tiny.items():
         monkeypatch.setattr(sizes, key, value)
+    # The disks only seem full. Once they had been measured, the maps would rightly be made whole again.
+    monkeypatch.setattr(spares, "ROOM_FOR_WHOLE", math.inf)
     expected, session, rows = make().collect(), current_session(), make().materialize()
 
     async def fill_disks_and_lose(task):
