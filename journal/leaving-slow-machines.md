@@ -40,6 +40,7 @@ A far longer step would gain from more machines. Its program can raise the lower
 
 ## What is given up
 
+- Against imitated spells of 20 s on 48 machines, [an eager rule gained about a tenth](the-step-of-0.9.md#robbed) over this one.
 - A machine that is under 1.5 times as slow is kept. Only placement at the start avoids it.
 - A gang on one node, or one whose nodes all become slow, has nothing to compare with, and stays. So does one whose ranks share slots.
 - `min_workers` no longer gathers a gang on fewer machines by choice. It shares slots only when it lacks them.

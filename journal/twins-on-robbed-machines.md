@@ -44,6 +44,8 @@ We had expected that letting it lag would win, since it keeps its rows. With spa
 
 ## What is in the way
 
+[On 48 machines](the-step-of-0.9.md#robbed), replicas took 0.9 to 1.0 times the step of plain sockets, and 1.7 times that of bare twins.
+
 - The model gives a new twin its rows at once. [A real one fetches them for an epoch](lagging-copies.md), and the gauge had none.
 - If both twins of a team are robbed, neither lags, and the gang keeps both.
 - Twins need twice the slots. On 47 machines of 8 cores, 64 workers get 2 slots each on 16 machines, and not 4 on 32.
